@@ -52,7 +52,7 @@ export function addRetry(
     try {
       const inherited = dependencyRedirects.get(dependent.id);
       batch.addTransaction(
-        (draft) => replayer.replayUnchanged(dependent, draft, inherited).length === 0,
+        (draft) => replayer.replayDependent(dependent, draft, inherited).length === 0,
       );
     } catch (error) {
       // An amendment can make a dependent malformed. It then stays a refusal.

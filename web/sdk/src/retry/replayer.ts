@@ -15,11 +15,17 @@ import { areIdentical, createLiveReference } from "../model/values.js";
 import { TransactionBuilder } from "../transaction-builder.js";
 import { observeOperation, predictFallback } from "../view/observations.js";
 import type { TransactionDraft } from "../view/transaction-draft.js";
+import { findValue } from "../view/view-node.js";
 import type { CurrentFacts, RetryConflict } from "./conflict.js";
 import { createEndedNodeTrial } from "./ended-node-trial.js";
 import { FieldRenamer } from "./field-renamer.js";
 import { ReplayTrial, type Comparison } from "./replay-trial.js";
 import { RetryRedirects } from "./retry-redirects.js";
+
+const SUCCESSOR_CONFLICT = {
+  failure: "SUCCESSOR_CONFLICT",
+  message: "work that had followed it before the restore has already written the same data",
+} as const;
 
 type Body = (transaction: TransactionBuilder) => unknown;
 
@@ -59,8 +65,8 @@ export class Replayer {
   readonly #redirects: RetryRedirects;
   /** The nodes that a skipped operation or an omitted dependent was to create. */
   readonly #omittedIds = new Set<NodeId | undefined>();
-  /** An automatic retry can be a resend, which repeats its first outcome and ignores references. */
-  #isManual = false;
+  /** Whether the work waits after a restore. It can then only skip or apply its operations. */
+  #isWaiting = false;
 
   constructor(redirects?: Amendments["redirects"]) {
     this.#redirects = new RetryRedirects(redirects);
@@ -72,13 +78,17 @@ export class Replayer {
    */
   replayAmended(refusal: Refusal, amendments: Amendments, draft: TransactionDraft) {
     amendments.replacements?.forEach((_, index) => checkAmendable(refusal.transaction, index));
-    this.#redirects.inheritRedirects(refusal);
-    this.#isManual = true;
+    this.#isWaiting = isWaiting(refusal.verdict);
+    if (!this.#isWaiting) {
+      this.#redirects.inheritRedirects(refusal);
+    } else if (amendments.redirects?.size) {
+      throw createAmendmentRefused(refusal.transaction);
+    }
     return this.#replayPlan({ ...amendments, ...refusal }, draft);
   }
 
-  /** Makes the retry of a dependent, or an automatic retry. It consents to nothing. */
-  replayUnchanged(
+  /** Makes the retry of a dependent of the first replay. It consents to nothing. */
+  replayDependent(
     transaction: Transaction,
     draft: TransactionDraft,
     dependencyRedirects?: Refusal["dependencyRedirects"],
@@ -99,7 +109,7 @@ export class Replayer {
   }
 
   #replayPlan(plan: Plan, draft: TransactionDraft): RetryConflict[] {
-    const attempt = new Attempt(plan, this.#redirects, this.#omittedIds, draft, this.#isManual);
+    const attempt = new Attempt(plan, this.#redirects, this.#omittedIds, draft, this.#isWaiting);
     const conflicts = attempt.run();
     return conflicts.length > 0 ? conflicts : this.#listUsesOfOmittedNodes(plan, attempt);
   }
@@ -147,7 +157,7 @@ class Attempt {
     private readonly redirects: RetryRedirects,
     private readonly omittedIds: Set<NodeId | undefined>,
     private readonly draft: TransactionDraft,
-    private readonly isManual: boolean,
+    private readonly isWaitingWork: boolean,
   ) {
     this.mapNode = redirects.beginReplay(plan.transaction);
     this.#trial = new ReplayTrial(draft, plan.transaction.base);
@@ -168,15 +178,27 @@ class Attempt {
       `transaction ${original.id} is a placeholder without operations, so it cannot be retried here`,
     );
     // The person has chosen the nodes of an amendment, so no redirect applies.
-    const builder = new TransactionBuilder(draft, (operation) => this.#appendOperation(operation));
+    const builder = new TransactionBuilder(draft, (operation) => {
+      if (this.isWaitingWork) {
+        throw createAmendmentRefused(original);
+      }
+      return this.#appendOperation(operation);
+    });
     draft.metadata = original.metadata;
     draft.firstAttempt = getFirstAttempt(original);
     if (!original.firstAttempt) {
       draft.append({ op: "resolve", transaction: original.id, dismissed: false });
     }
     const renamer =
-      draft.rules &&
-      new FieldRenamer(original, this.plan.verdict, draft.rules, draft.view.overlay, this.mapNode);
+      draft.rules && !this.isWaitingWork
+        ? new FieldRenamer(
+            original,
+            this.plan.verdict,
+            draft.rules,
+            draft.view.overlay,
+            this.mapNode,
+          )
+        : undefined;
     original.operations.forEach((operation, index) => {
       this.#formerId = findCreatedNode(original.id, index, operation);
       if (replacements?.has(index)) {
@@ -216,6 +238,17 @@ class Attempt {
       this.#conflicts.push({ operationIndex, operation, failure, message, current, consentToken });
     if (error) {
       addConflict(error);
+    } else if (this.plan.verdict?.waiting?.conflictingIndexes.includes(operationIndex)) {
+      // Any other operation conflicts only with the end of its node, which no consent passes.
+      const consentToken = ["insert", "expect", "expectChildren"].includes(operation.op)
+        ? undefined
+        : this.#createConsentToken(operationIndex, operation);
+      if (consentToken && this.plan.consent?.includes(consentToken)) {
+        this.#appendConsented(operation);
+        return;
+      }
+      const current = comparison?.current ?? this.#readCurrentValue(operation);
+      addConflict(SUCCESSOR_CONFLICT, current, consentToken);
     } else if (comparison) {
       const consentToken = this.#createConsentToken(operationIndex, operation);
       const isNamed = this.#isNamed(operationIndex, comparison);
@@ -226,14 +259,13 @@ class Attempt {
         isFoundValue(comparison.current, this.plan.verdict) &&
         dequal(original && listNodes(original), listNodes(operation));
       if (overwritesFoundValue || this.plan.consent?.includes(consentToken)) {
-        this.draft.appendConsented({ ...operation, isReplayed: false });
-        this.#trial.recordOperation(operation);
+        this.#appendConsented(operation);
         return;
       }
       // A replay that the server has failed depends on more than the view displays.
       if (
         !comparison.passes ||
-        (this.isManual && this.#trial.endsReferencedNode(operation)) ||
+        this.#trial.endsReferencedNode(operation) ||
         (isNamed && original?.isReplayed)
       ) {
         addConflict(comparison, comparison.current, consentToken);
@@ -242,8 +274,20 @@ class Attempt {
     this.#appendOperation(this.#renewPrediction(operation));
   }
 
+  #appendConsented(operation: Operation): void {
+    this.draft.appendConsented({ ...operation, isReplayed: false });
+    this.#trial.recordOperation(operation);
+  }
+
+  #readCurrentValue(operation: Operation): CurrentFacts {
+    const { overlay } = this.draft.view;
+    return "field" in operation
+      ? { value: findValue(overlay.findLiveNode(operation.node), operation.field) }
+      : {};
+  }
+
   #renewPrediction(operation: Operation): Operation {
-    return this.isManual && "otherwise" in operation && operation.otherwise.length > 0
+    return "otherwise" in operation && operation.otherwise.length > 0
       ? { ...operation, predictsFallback: predictFallback(this.draft.view.overlay, operation) }
       : operation;
   }
@@ -269,7 +313,7 @@ class Attempt {
       verdict?.operationIndex === index &&
       verdict.guardFailure === failure &&
       !verdict.dependsOn &&
-      !isWaiting(verdict)
+      !this.isWaitingWork
     );
   }
 
@@ -311,6 +355,13 @@ class Attempt {
   #mapNodes(operation: Operation): Operation {
     return mapNodes(operation, this.mapNode);
   }
+}
+
+function createAmendmentRefused({ id }: Transaction): NomadtreeError {
+  return new NomadtreeError(
+    "AMENDMENT_REFUSED",
+    `transaction ${id} waits after a restore, so its retry can only skip or apply its operations; to redirect or change it, dismiss it and enter the work again`,
+  );
 }
 
 function isFoundValue({ value, parent, name }: CurrentFacts, verdict: Plan["verdict"]): boolean {

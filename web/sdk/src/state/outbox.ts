@@ -107,7 +107,15 @@ export class Outbox {
   /** Returns each attempt of the failed work that has no pending retry or dismissal. */
   getFailedAttempts(): Refusal[] {
     const graph = new DependencyGraph(this.store.state.resolvedWork, this.unresolved, this.pending);
+    const waitingIds = new Set<TransactionId>();
     return this.unresolved.flatMap(({ transaction, verdict }) => {
+      const isAmended = verdict.status === "invalid" && verdict.error.code === "AMENDMENT_REFUSED";
+      if (isWaiting(verdict) && !isAmended) {
+        waitingIds.add(getFirstAttempt(transaction));
+      } else if (waitingIds.has(getFirstAttempt(transaction))) {
+        // The server accepts only a retry of the attempt that waits.
+        return [];
+      }
       if (
         isDismissal(transaction) ||
         verdict.status === "committed" ||

@@ -149,6 +149,22 @@ class EpochChangeTest extends DeviceTestBase {
         .containsExactly(retry);
   }
 
+  @Test
+  void listsTheWaitingAttemptInsteadOfARefusedAmendment() {
+    TransactionId id = addToTotal(1);
+    syncWith(createVerdicts(createWaiting(id, 110, GuardFailure.NODE_MISSING)), createEnd(110));
+    TransactionId retry = device.retry(Retry.of(id, device.getRefusals())).get(0).id();
+    Verdict.Builder refusal =
+        createWaiting(retry, 120, GuardFailure.GUARD_FAILURE_UNSPECIFIED)
+            .setError(ErrorDetail.newBuilder().setCode(ErrorCode.AMENDMENT_REFUSED));
+
+    syncWith(createVerdicts(refusal), createEnd(120));
+
+    assertThat(device.getRefusals())
+        .map(record -> record.getTransaction().getId())
+        .containsExactly(id);
+  }
+
   /** Returns the first request in {@code epoch}, which gets no reply. */
   private SyncRequest enterEpoch(int epoch, long cut) {
     ErrorDetail.Builder error =

@@ -8,6 +8,7 @@ import io.nomadtree.client.store.OutboxEntry;
 import io.nomadtree.client.store.StoreException;
 import io.nomadtree.client.view.LocalView;
 import io.nomadtree.client.view.TreeReader;
+import io.nomadtree.core.Claims;
 import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.core.Resolutions;
 import io.nomadtree.core.Scope;
@@ -249,6 +250,14 @@ public final class LocalState implements AutoCloseable {
             if (Resolutions.isDismissal(entry.transaction())) {
               continue;
             }
+            TransactionRecord previous =
+                latestAttempts.get(Resolutions.getFirstAttempt(entry.transaction()));
+            // The server accepts only a retry of the attempt that waits.
+            if (previous != null
+                && isWaitingAttempt(previous.getVerdict())
+                && !isWaitingAttempt(Outbox.getVerdict(entry))) {
+              continue;
+            }
             latestAttempts.merge(
                 Resolutions.getFirstAttempt(entry.transaction()),
                 TransactionRecord.newBuilder()
@@ -270,6 +279,10 @@ public final class LocalState implements AutoCloseable {
                       .build());
           return new ArrayList<>(latestAttempts.values());
         });
+  }
+
+  private static boolean isWaitingAttempt(Verdict verdict) {
+    return Claims.isWaiting(verdict) && verdict.getError().getCode() != ErrorCode.AMENDMENT_REFUSED;
   }
 
   @Override

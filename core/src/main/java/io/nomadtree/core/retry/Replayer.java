@@ -96,9 +96,6 @@ public final class Replayer {
 
   private final Random random;
 
-  /** An automatic retry can be a resend, which repeats its first outcome and ignores references. */
-  private boolean isManual;
-
   /** Whether the work waits after a restore. It can then only skip or apply its operations. */
   private boolean isWaiting;
 
@@ -124,13 +121,7 @@ public final class Replayer {
     } else if (redirects.hasRequestedRedirects()) {
       throw createAmendmentRefused(refusal.getTransaction());
     }
-    isManual = true;
     return new Attempt(refusal.getTransaction(), refusal.getVerdict(), amendments, draft).run();
-  }
-
-  /** Makes an automatic retry. It consents to nothing. */
-  public List<RetryConflict> replayUnchanged(Transaction original, Draft draft) {
-    return replayDependent(original, List.of(), draft);
   }
 
   /** Makes the retry of a dependent of the first replay. It consents to nothing. */
@@ -292,7 +283,7 @@ public final class Replayer {
         }
         // A replay that the server has failed depends on more than the view displays.
         if (!comparison.passes()
-            || (isManual && Operations.isEnding(operation) && draft.endsReferencedNode(operation))
+            || (Operations.isEnding(operation) && draft.endsReferencedNode(operation))
             || (isNamed(index, comparison) && original.getOperations(index).getIsReplayed())) {
           conflicts.add(
               new RetryConflict(
@@ -305,7 +296,7 @@ public final class Replayer {
         }
       }
       appendOperation(
-          isManual ? Observations.renewPrediction(operation, draft.getView()) : operation);
+          Observations.renewPrediction(operation, draft.getView()));
     }
 
     private void appendConsented(Operation operation) {
