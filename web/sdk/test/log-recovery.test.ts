@@ -165,6 +165,7 @@ test("reports the ID of a failed save that the disk refuses to undo", async () =
   const addOne = () => earlier.transact((tx) => tx.add(acme, "total", 1)).catch((e: unknown) => e);
   failNextSync();
   expect(await addOne()).toMatchObject({ name: "NomadtreeError", code: "STORE_FAILED" });
+  expect(await syncDevice(earlier)).toEqual([]);
   failNextSync();
   vi.mocked(truncate).mockRejectedValue(new Error("failed truncation"));
 

@@ -295,8 +295,7 @@ public final class Replayer {
                   token));
         }
       }
-      appendOperation(
-          Observations.renewPrediction(operation, draft.getView()));
+      appendOperation(Observations.renewPrediction(operation, draft.getView()));
     }
 
     private void appendConsented(Operation operation) {

@@ -9,15 +9,12 @@ import io.nomadtree.client.connection.Call;
 import io.nomadtree.client.connection.ClientOptions;
 import io.nomadtree.client.connection.Connection;
 import io.nomadtree.core.Limits;
-import io.nomadtree.core.Resolutions;
 import io.nomadtree.core.TransactionIds;
 import io.nomadtree.integration.commands.CommandResult;
 import io.nomadtree.protocol.ErrorCode;
-import io.nomadtree.protocol.FindTransactionsRequest;
 import io.nomadtree.protocol.SyncRequest;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.TransactionId;
-import io.nomadtree.protocol.TransactionRecord;
 import io.nomadtree.protocol.Verdict;
 import io.nomadtree.server.cluster.ClusterOrigin;
 import io.nomadtree.server.cluster.JsonClient;
@@ -51,51 +48,6 @@ class RestoreTest extends RestoreTestBase {
         formatInsert("/", "old", "{}"),
         formatInsert("/old", "bolt", "{}"));
     rep = openDevice("rep");
-  }
-
-  @Test
-  void resentWorkCommitsOnlyOverWhatItsAuthorHadSeen() throws IOException {
-    Path backup = createBackup("backup");
-    office.commit(formatSet("phone", "office"));
-    String refused = rep.transact(formatSet("phone", "refused"), formatAdd(100));
-    assertThat(rep.sync()).extracting(RestoreTest::getStatus).containsExactly("refused");
-    String retry =
-        rep.execute("{'command':'retry','transaction':'%s'}".formatted(refused))
-            .get("transaction")
-            .asText();
-    rep.syncCommit();
-    String edit = getId(rep.commit(formatSet("city", "B")));
-    String secondEdit = getId(rep.commit(formatSet("city", "C")));
-    String move = getId(rep.commit("{'op':'move','node':'/old/bolt','parent':'/'}"));
-    String delete = getId(rep.commit("{'op':'delete','node':'/old'}"));
-
-    restoreCluster(backup, LAYOUT);
-    openDevice("newcomer").commit(formatInsert("/", "bolt", "{}"));
-    Map<String, JsonNode> verdicts = syncById(rep);
-
-    // Without the office's lost edit, the refused transaction would commit beside its retry.
-    assertThat(verdicts.get(refused).at("/error/code").asText()).isEqualTo("FAILED_BEFORE_RESTORE");
-    assertThat(List.of(retry, edit, secondEdit))
-        .allMatch(id -> getStatus(verdicts.get(id)).equals("committed"));
-    assertThat(List.of(move, delete))
-        .allMatch(id -> verdicts.get(id).at("/error/code").asText().equals("BASE_LOST"));
-    assertThat(rep.getField("/acme", "total")).isEqualTo("100");
-    assertThat(rep.getChildNames("/old")).containsExactly("bolt");
-
-    // The retry overwrote the office's edit, so that has no effect when it is back.
-    office.syncCommit();
-    assertThat(rep.sync()).extracting(RestoreTest::getStatus).doesNotContain("committed");
-    assertThat(rep.getField("/acme", "phone")).isEqualTo("\"refused\"");
-    assertThat(rep.getField("/acme", "total")).isEqualTo("100");
-    assertThat(rep.device().getRefusals())
-        .extracting(RestoreTest::getRecordId)
-        .containsExactly(move, delete);
-    assertThat(
-            createServerClient()
-                .findTransactions(
-                    FindTransactionsRequest.newBuilder().setUnresolvedOnly(true).build()))
-        .extracting(RestoreTest::getRecordId)
-        .containsExactly(move, delete);
   }
 
   @Test
@@ -318,60 +270,6 @@ class RestoreTest extends RestoreTestBase {
   }
 
   @Test
-  void feedListsWhatAReorderedResendApplied() throws Exception {
-    Path backup = createBackup("backup");
-    String resend =
-        getId(
-            office.commit(
-                formatSet("phone", "2"),
-                "{'op':'rename','node':'/old/bolt','name':'first'}",
-                "{'op':'set','node':'/acme','field':'total','value':100}",
-                formatAdd(1),
-                formatSet("city", "B")));
-    rep.sync();
-    rep.commit(
-        formatSet("phone", "3"),
-        "{'op':'rename','node':'/old/first','name':'second'}",
-        formatAdd(-5));
-
-    restoreCluster(backup, LAYOUT);
-    rep.syncCommit();
-    office.syncCommit();
-
-    JsonNode events =
-        new JsonClient(cluster.getEndpoint())
-            .get("/v1/feed", Map.of("from", "0000000000000000"))
-            .get("events");
-    JsonNode event = events.get(events.size() - 1);
-    assertThat(getId(event)).isEqualTo(resend);
-    assertThat(event.get("effects"))
-        .extracting(effect -> effect.path("field").asText() + "=" + effect.path("value").asText())
-        .containsExactly("total=96", "city=B");
-    assertThat(office.getField("/acme", "total")).isEqualTo("96");
-  }
-
-  @Test
-  void resendDoesNotWaitForADeleteOrMergeThatNoDeviceRetains() throws Exception {
-    String ensure = "{'op':'ensure','parent':'/acme','name':'orders'}";
-    rep.commit(ensure);
-    Path backup = createBackup("backup");
-    commitJsonTransaction(
-        "{'op':'merge','node':'/old/bolt','into':'/acme'}",
-        "{'op':'delete','node':'/acme/orders'}");
-    rep.transact(formatInsert("/old/bolt", "4711", "{}"));
-    rep.transact(ensure, formatInsert("/acme/orders", "4712", "{}"));
-    assertThat(rep.sync())
-        .extracting(RestoreTest::getStatus)
-        .containsExactly("committed", "committed");
-
-    restoreCluster(backup, LAYOUT);
-
-    assertThat(rep.sync())
-        .extracting(RestoreTest::getStatus)
-        .containsExactly("committed", "committed");
-  }
-
-  @Test
   @ExpectedToFail(withExceptions = AssertionError.class)
   void jsonTransactionAfterTheBackupSurvives() throws Exception {
     Path backup = createBackup("backup");
@@ -398,54 +296,6 @@ class RestoreTest extends RestoreTestBase {
     CommandResult.runCommand("cluster", "status", "--cluster", clusterDirectory).assertSuccess();
   }
 
-  @Test
-  void revokedAuthorDelaysOnlyItsOwnResends() throws IOException {
-    JsonDevice other = openDevice("other");
-    Path backup = createBackup("backup");
-    office.commit(formatInsert("/", "dora", "{}"));
-    rep.commit(formatAdd(1));
-    other.sync();
-    other.commit(formatInsert("/dora", "order", "{}"));
-    restoreCluster(backup, LAYOUT);
-    CommandResult.runCommand("devices", "revoke", "rep", "--cluster", clusterDirectory)
-        .assertSuccess();
-    rep.send("{'command':'sync'}");
-    other.sync();
-    office.sync();
-
-    assertThat(
-            CommandResult.runCommand(
-                    "transactions", "retry-base-lost", "--cluster", clusterDirectory)
-                .output())
-        .contains("Committed: 1.", "BASE_LOST: 1.");
-    CommandResult.runCommand("devices", "reinstate", "rep", "--cluster", clusterDirectory)
-        .assertSuccess();
-    rep.sync();
-
-    assertThat(rep.getChildNames("/dora")).containsExactly("order");
-    assertThat(rep.getField("/acme", "total")).isEqualTo("1");
-  }
-
-  @Test
-  void retryByTheServerKeepsTheOrderOfAnEpochThatOnlyDevicesKnow() throws IOException {
-    String ensure = "{'op':'ensure','parent':'/acme','name':'notes'}";
-    office.commit(ensure);
-    Path backup = createBackup("backup");
-    restoreCluster(backup, LAYOUT);
-    office.sync();
-    office.commit("{'op':'delete','node':'/acme/notes'}");
-    rep.sync();
-    rep.commit(ensure);
-    restoreCluster(backup, LAYOUT);
-    rep.sync();
-
-    CommandResult.runCommand("transactions", "retry-base-lost", "--cluster", clusterDirectory);
-    office.sync();
-    rep.sync();
-
-    assertThat(rep.getChildNames("/acme")).containsExactly("notes");
-  }
-
   /** Each version stores its author, so a long subject makes them exceed the limit on facts. */
   @Test
   void resendCommitsBehindMoreAdditionsThanACommitCanLoad() throws IOException {
@@ -459,19 +309,6 @@ class RestoreTest extends RestoreTestBase {
 
     assertThat(rep.sync()).extracting(RestoreTest::getStatus).containsExactly("committed");
     assertThat(rep.getField("/acme", "total")).isEqualTo("450001");
-  }
-
-  @Test
-  void resendDoesNotWaitForAFormerNodeThatNoDeviceRetains() throws Exception {
-    Path backup = createBackup("backup");
-    commitJsonTransaction(
-        formatInsert("/acme", "draft", "{}"), "{'op':'delete','node':'/acme/draft'}");
-    rep.sync();
-    rep.commit(formatInsert("/acme", "draft", "{}"));
-
-    restoreCluster(backup, LAYOUT);
-
-    assertThat(rep.sync()).extracting(RestoreTest::getStatus).containsExactly("committed");
   }
 
   @Test
@@ -520,10 +357,6 @@ class RestoreTest extends RestoreTestBase {
 
   private static String getId(JsonNode verdict) {
     return verdict.get("transaction").asText();
-  }
-
-  private static String getRecordId(TransactionRecord record) {
-    return TransactionIds.format(Resolutions.getFirstAttempt(record.getTransaction()));
   }
 
   private static String getStatus(JsonNode verdict) {

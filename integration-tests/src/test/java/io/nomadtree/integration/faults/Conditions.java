@@ -4,7 +4,7 @@ import java.time.Duration;
 import java.util.concurrent.Callable;
 
 /** Waits for conditions in other threads and processes. */
-final class Conditions {
+public final class Conditions {
   /** Ends a test that hangs. No test expects to come near it, on any machine. */
   static final Duration TIMEOUT = Duration.ofMinutes(3);
 
@@ -12,7 +12,7 @@ final class Conditions {
 
   private Conditions() {}
 
-  static void waitUntil(String description, Callable<Boolean> condition) throws Exception {
+  public static void waitUntil(String description, Callable<Boolean> condition) throws Exception {
     long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
     while (!condition.call()) {
       if (System.nanoTime() - deadlineNanos >= 0) {
