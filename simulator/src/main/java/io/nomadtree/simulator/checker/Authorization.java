@@ -109,6 +109,15 @@ final class Authorization {
             : sentGrants.stream().allMatch(isAllowed) && failed.getSubjects().size() == 1);
   }
 
+  /** Returns whether the token may read a node on the current tree. A missing node has no path. */
+  Certainty checkRead(ByteString nodeId) {
+    ModelNode node = tree.findNode(nodeId);
+    return node == null
+        ? Certainty.of(true, canCertainlyRead(null))
+        : checkGrants(
+            sentGrants, sentGrants, new Requirement(node, null, Permission.READ), node.getPath());
+  }
+
   /**
    * Returns whether some token of the author may read {@code node}: now, or directly before or
    * after {@code write}.

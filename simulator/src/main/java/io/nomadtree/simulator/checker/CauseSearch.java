@@ -56,14 +56,16 @@ final class CauseSearch {
     failure = Objects.requireNonNull(evaluation.getFailure());
     failedFacts = new HashSet<>(failure.facts());
     facts = new LinkedHashSet<>(failure.facts());
-    for (ByteString id : ModelOperations.listNamedNodes(chain.getOperation())) {
+    List<ModelNode> otherNodes = new ArrayList<>();
+    for (ByteString id : evaluation.listGuardedNodes()) {
+      otherNodes.addAll(evaluation.getPassedNodes(id));
       ModelNode node = tree.findNode(id);
       facts.add(Fact.ofExistence(id));
       if (node != null) {
         node.listEnsuredPath().forEach(step -> facts.add(Fact.ofExistence(step.getId())));
       }
     }
-    List<ModelNode> otherNodes = new ArrayList<>(evaluation.getPassedNodes());
+
     if (failure.kind() == GuardFailure.NAME_TAKEN) {
       ModelNode holder = tree.getNode(failure.facts().iterator().next().nodeId());
       otherNodes.add(Objects.requireNonNull(holder.getParent()));

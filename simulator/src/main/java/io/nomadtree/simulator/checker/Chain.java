@@ -128,18 +128,33 @@ final class Chain {
     return recovery == null || history.findFailedBefore(creator, entry) != null;
   }
 
-  /** Returns the node whose retry has redirected a node of the current operation, or null. */
-  @Nullable ModelNode findRedirectedInsert() {
+  /**
+   * Returns the first node of the current operation that a missed retry has redirected, or null.
+   */
+  @Nullable ByteString findMissedRedirectSource() {
+    return getMissedRedirects().isEmpty()
+        ? null
+        : RedirectRule.listUsedNodes(getOperation()).stream()
+            .filter(getMissedRedirects()::containsKey)
+            .findFirst()
+            .orElse(null);
+  }
+
+  /** Returns the node through which the transaction misses the redirect of {@code source}. */
+  ModelNode getRedirectedInsert(ByteString source) {
+    return Objects.requireNonNull(getMissedRedirects().get(source));
+  }
+
+  private Map<ByteString, ModelNode> getMissedRedirects() {
     if (insertedNodesByRedirectSource == null) {
       insertedNodesByRedirectSource = RedirectRule.mapMissedRedirects(tree, history, this);
     }
-    return insertedNodesByRedirectSource.isEmpty()
-        ? null
-        : RedirectRule.listUsedNodes(getOperation()).stream()
-            .map(insertedNodesByRedirectSource::get)
-            .filter(Objects::nonNull)
-            .findFirst()
-            .orElse(null);
+    return insertedNodesByRedirectSource;
+  }
+
+  /** Returns {@code Long.MAX_VALUE} unless the transaction is from an earlier epoch. */
+  long getCut() {
+    return cut;
   }
 
   boolean isFromOtherEpoch() {
@@ -264,13 +279,13 @@ final class Chain {
   }
 
   /**
-   * Returns whether {@code fact} is a pinned reference whose timestamp the view can have lacked.
+   * Returns whether the view at {@code recordedBase} can have lacked the timestamp of a pinned
+   * reference.
    */
-  boolean isRepinned(Fact fact) {
-    if (isReplayed()
-        || fact.aspect() != Fact.Aspect.FIELD
-        || !tree.getHistory(fact).getValue().getReference().getPinned()) {
-      return false;
+  boolean isRepinned(Fact fact, long recordedBase) {
+    if (isReplayed()) {
+      return tree.getHistory(fact).getVersionsAbove(recordedBase).stream()
+          .anyMatch(version -> !version.write().transaction().equals(entry));
     }
     return (!isUnchanged(fact, effectiveBase) && !isReverted(fact))
         || listOwnOperations().stream()
@@ -361,18 +376,6 @@ final class Chain {
         .filter(own -> own.entry().getBase() < getBase() && own.entry().getTimestamp() > getBase())
         .findFirst()
         .orElse(null);
-  }
-
-  /** Returns whether the device got no download and no verdict between {@code own} and this one. */
-  boolean isUnsyncedSince(OwnOperation own) {
-    int pendingCount = own.transaction().getPendingPredecessorCount();
-    for (TransactionEntry later = entry;
-        !later.equals(own.entry());
-        later = Objects.requireNonNull(later.getPredecessor())) {
-      pendingCount++;
-    }
-    return own.transaction().getBase() == transaction.getBase()
-        && pendingCount == transaction.getPendingPredecessorCount();
   }
 
   /** Returns the operation of {@code write}, which is an own one. */

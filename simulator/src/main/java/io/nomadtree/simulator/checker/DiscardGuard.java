@@ -55,17 +55,18 @@ final class DiscardGuard {
     return readsHistory;
   }
 
+  boolean hasObservedHash() {
+    return getObservedHash().equals(ModelHashes.hashLosses(losses))
+        || getObservedHash().equals(ModelHashes.hashAbbreviatedLosses(losses));
+  }
+
   /** Returns the first clause that fails, or null. */
   @Nullable FailedGuard findFailure() {
     List<Fact> references = listUnseenReferences();
     if (!references.isEmpty()) {
       return FailedGuard.of(GuardFailure.UNSEEN_CHANGE, references);
     }
-    ByteString hash = getObservedHash();
-    if (hash.equals(ModelHashes.hashLosses(losses))
-        || hash.equals(ModelHashes.hashAbbreviatedLosses(losses))
-        || matchesWithoutTimestamps(hash)) {
-
+    if (hasObservedHash()) {
       return null;
     }
     readsHistory = true;
@@ -86,15 +87,13 @@ final class DiscardGuard {
     if (cause == null) {
       cause = findUnlistedPositioning(unlisted);
     }
-    if (cause == null
-        && (getObservedHash().isEmpty()
-            || getObservedHash().equals(ModelHashes.hashLosses(Map.of())))) {
+    boolean lacksNamedNode =
+        getObservedHash().isEmpty() || getObservedHash().equals(ModelHashes.hashLosses(Map.of()));
+    if (cause == null && lacksNamedNode) {
       cause = chain.findOwnExpansion();
       cause = cause == null && !chain.isReplayed() ? chain.findHidingEnding() : cause;
     }
-    if (cause == null
-        && !chain.isReplayed()
-        && getObservedHash().equals(ModelHashes.hashLosses(Map.of()))) {
+    if (cause == null && !chain.isReplayed() && lacksNamedNode) {
       cause =
           chain.listOwnOperations().stream()
               .filter(own -> own.hasFailed() && ModelOperations.isEnding(own.getOperation()))
@@ -102,12 +101,6 @@ final class DiscardGuard {
               .orElse(null);
     }
     return cause == null ? null : FailedGuard.ofOwnCause(cause);
-  }
-
-  private boolean matchesWithoutTimestamps(ByteString hash) {
-    readsHistory |= !chain.isReplayed();
-    return hash.equals(ModelHashes.hashLosses(losses, chain.getBase()))
-        && discardedFacts.stream().noneMatch(chain::isRepinned);
   }
 
   private void addLoss(ModelNode node, boolean losesPosition) {
@@ -148,20 +141,12 @@ final class DiscardGuard {
 
   private List<ByteString> listObservedNodes() {
     Operation operation = chain.getOperation();
-    if (!getObservedHash().isEmpty()) {
-      return operation.hasDelete()
-          ? operation.getDelete().getObservedNodesList()
-          : operation.getMerge().getObservedNodesList();
+    if (getObservedHash().isEmpty()) {
+      return List.of();
     }
-    return chain.listEarlierOperations().stream()
-        .map(own -> Outcome.createPlain(own.transaction(), own.index()))
-        .filter(
-            plain ->
-                plain.operation().hasInsert()
-                    || plain.operation().hasEnsure()
-                    || plain.operation().hasMove())
-        .map(Outcome::nodeId)
-        .toList();
+    return operation.hasDelete()
+        ? operation.getDelete().getObservedNodesList()
+        : operation.getMerge().getObservedNodesList();
   }
 
   /** Returns the facts that made namesakes of the unlisted combined nodes. */
@@ -207,30 +192,12 @@ final class DiscardGuard {
     }
     return parents.stream()
         .filter(fact -> !isEnsuredAndLiveSinceBase(tree.getNode(fact.nodeId())))
-        .filter(
-            fact ->
-                !getObservedHash().isEmpty()
-                    || chain.isReplayed()
-                    || !hasOwnPath(tree.getNode(fact.nodeId())))
         .flatMap(fact -> tree.getHistory(fact).getVersionsAbove(chain.getBase()).stream())
         .map(Version::write)
         .filter(chain::isOwn)
         .max(Write.COMMIT_ORDER)
         .map(chain::getOwnOperation)
         .orElse(null);
-  }
-
-  private boolean hasOwnPath(ModelNode node) {
-    Set<Fact> facts = Set.of(Fact.of(node.getId(), Fact.Aspect.PARENT));
-    boolean isPlacedAsRequested =
-        chain.listOwnOperations().stream()
-            .filter(own -> !own.hasFailed() && own.entry().getTimestamp() > chain.getBase())
-            .filter(own -> own.namesAny(facts))
-            .limit(1)
-            .filter(own -> !own.getOutcome().isForwarded())
-            .anyMatch(own -> !own.getOperation().hasMove() || chain.isUnsyncedSince(own));
-    ModelNode parent = Objects.requireNonNull(node.getParent());
-    return isPlacedAsRequested && (node.equals(top) || parent.equals(top) || hasOwnPath(parent));
   }
 
   private boolean isEnsuredAndLiveSinceBase(ModelNode node) {

@@ -152,9 +152,8 @@ final class DisplayChecker {
   /** Checks that a merge's transaction has not copied a value that a failed predecessor wrote. */
   private void checkCopies(
       Chain chain, Display display, DisplayedTree committed, Set<Fact> losses) {
-    // The first SDKs, which observed nothing, copied each field. Otherwise a write is the author's
-    // own, and counts as a copy only if it replaces a value that the merge discards.
-    boolean copiesAllFields = chain.getOperation().getMerge().getObservedHash().isEmpty();
+    // A write is the author's own, and counts as a copy only if it replaces a value that the merge
+    // discards.
     Map<Fact, Value> displayed = display.getView().listLosses(chain.getOperation());
     for (Chain.OwnOperation own : chain.listEarlierOperations()) {
       SetField set = own.getOperation().getSet();
@@ -167,7 +166,7 @@ final class DisplayChecker {
                 && ModelValues.areEqual(value, set.getValue())
                 && Identifiers.isEnsured(fact.nodeId())
                 && tree.getNode(set.getNode()).getName().equals(getDisplayedName(display, fact))
-                && (copiesAllFields ? committed.isLive(fact.nodeId()) : losses.contains(fact))
+                && losses.contains(fact)
                 && !committed.hasValue(fact, value)
                 && chain.findFailedWriter(Set.of(fact), _ -> true) != null) {
               report(chain, Promise.NO_UNSEEN_LOSS, "it copies a failed write to the " + fact);

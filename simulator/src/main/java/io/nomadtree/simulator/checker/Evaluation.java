@@ -19,8 +19,10 @@ import io.nomadtree.protocol.Value;
 import io.nomadtree.simulator.checker.Fact.Aspect;
 import io.nomadtree.simulator.checker.Grants.Permission;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -65,7 +67,7 @@ final class Evaluation {
   private final List<Requirement> requirements = new ArrayList<>(2);
   private final List<Redirect> redirects = new ArrayList<>(0);
   private final List<Write> merges = new ArrayList<>(0);
-  private final List<ModelNode> passedNodes = new ArrayList<>(0);
+  private final Map<ByteString, Set<ModelNode>> passedNodesByNamedId = new LinkedHashMap<>(0);
   private final List<ModelNode> counterparts = new ArrayList<>(0);
   private @Nullable FailedGuard failure;
   private @Nullable Outcome outcome;
@@ -73,6 +75,10 @@ final class Evaluation {
   private boolean runsFallback;
   private boolean isParentForwarded;
   private boolean readsHistory;
+  private boolean isUnobserved;
+
+  /** The named node that has ended or is missing, if that is the failure. */
+  private @Nullable ByteString unavailableId;
 
   private Evaluation(ModelTree tree, Chain chain) {
     this.tree = tree;
@@ -106,9 +112,24 @@ final class Evaluation {
     return requirements;
   }
 
-  /** Returns the ended nodes that forwarding passed. */
-  List<ModelNode> getPassedNodes() {
-    return passedNodes;
+  /** Returns the ended nodes that the forwarding of a named node passed. */
+  Set<ModelNode> getPassedNodes(ByteString namedId) {
+    return passedNodesByNamedId.getOrDefault(namedId, Set.of());
+  }
+
+  /** Returns the nodes on which the failed guard depends, apart from the parent of a taken name. */
+  List<ByteString> listGuardedNodes() {
+    List<ByteString> namedIds = ModelOperations.listNamedNodes(operation);
+    return switch (Objects.requireNonNull(failure).kind()) {
+      case NODE_ENDED, NODE_MISSING -> List.of(Objects.requireNonNull(unavailableId));
+      case VALUE_CHANGED, POSITION_CHANGED -> namedIds.subList(0, 1);
+      default -> operation.hasMove() || operation.hasMerge() ? namedIds : namedIds.subList(0, 1);
+    };
+  }
+
+  /** Returns whether it passes by history alone, and replaces what it has not observed. */
+  boolean isUnobserved() {
+    return isUnobserved;
   }
 
   /** Returns the passed nodes that stand for a named node, and not for one of its ancestors. */
@@ -136,11 +157,12 @@ final class Evaluation {
 
   /** Returns the operation with the IDs and values that are used. */
   private Operation evaluateGuard() throws InapplicableException {
-    ModelNode redirected = operation.hasResolve() ? null : chain.findRedirectedInsert();
-    if (redirected != null) {
+    ByteString source = operation.hasResolve() ? null : chain.findMissedRedirectSource();
+    if (source != null) {
       throw abort(
           FailedGuard.of(
-              GuardFailure.NODE_REDIRECTED, List.of(Fact.ofExistence(redirected.getId()))));
+              GuardFailure.NODE_REDIRECTED,
+              List.of(Fact.ofExistence(chain.getRedirectedInsert(source).getId()))));
     }
     return switch (operation.getKindCase()) {
       case INSERT -> evaluateInsert(operation.getInsert());
@@ -235,9 +257,12 @@ final class Evaluation {
             : requireLive(named);
     Fact fact = Fact.ofField(node.getId(), field.field());
     GuardFailure kind = field.checkValue(node.getField(field.field()).getValue());
-    if (kind == null && field.lacksPinnedTimestamp() && !chain.isReplayed()) {
+    if (kind == null && field.lacksPinnedTimestamp()) {
       readsHistory = true;
-      kind = chain.isRepinned(fact) ? GuardFailure.PREDICATE_FALSE : null;
+      kind =
+          chain.isRepinned(fact, ModelValues.getPinnedTimestamp(operation.getExpect().getEquals()))
+              ? GuardFailure.PREDICATE_FALSE
+              : null;
     }
     runsFallback =
         !otherwise.isEmpty()
@@ -328,7 +353,7 @@ final class Evaluation {
     requireLive(node);
     ModelNode into = requireLive(findGranted(merge.getInto(), null, Permission.WRITE));
     requireOutside(into, node);
-    if (!merge.getWithChildren() && merge.getObservedHash().isEmpty() && followsPossibleCopy()) {
+    if (merge.getObservedHash().isEmpty()) {
       addFailure(FailedGuard.ofError(ErrorCode.UNSUPPORTED_VERSION));
     }
     Expansion expansion = merge.getWithChildren() ? Expansion.create(tree, node, into) : null;
@@ -350,17 +375,10 @@ final class Evaluation {
         && ending.write().isExpansion() == merge.getWithChildren();
   }
 
-  /** The first SDKs expanded a merge on the device, and copied ensured nodes with such writes. */
-  private boolean followsPossibleCopy() {
-    return chain.listEarlierOperations().stream()
-        .map(Chain.OwnOperation::getOperation)
-        .filter(earlier -> earlier.hasSet() || earlier.hasRepoint())
-        .anyMatch(earlier -> Identifiers.isEnsured(FieldOperation.of(earlier).nodeId()));
-  }
-
   private void checkDiscarded(DiscardGuard guard) {
     FailedGuard failed = guard.findFailure();
     readsHistory |= guard.readsHistory();
+    isUnobserved = !guard.hasObservedHash();
     if (failed != null) {
       addFailure(failed);
     }
@@ -372,6 +390,7 @@ final class Evaluation {
       return;
     }
     readsHistory = true;
+    isUnobserved = !isNewValue && !ModelValues.isAbsent(tree.getHistory(fact).getValue());
     if (!chain.isUnchanged(fact, chain.getEffectiveBase())) {
       addFailure(FailedGuard.of(kind, List.of(fact)));
     }
@@ -389,17 +408,13 @@ final class Evaluation {
           && ((!reference.getIsCopy() && chain.isRetryThatRequires(reference.getNode()))
               || chain.findFailedWriter(existence, own -> own.hasInsert() || own.hasEnsure())
                   != null)) {
+        noteUnavailable(reference.getNode());
         addFailure(FailedGuard.of(GuardFailure.NODE_MISSING, existence));
       }
       return value.toBuilder().setReference(reference.toBuilder().clearIsCopy()).build();
     }
     ModelNode named = findGranted(reference.getNode(), null, Permission.READ);
-    Position.Ending ending = named.getPosition().ending();
-    boolean isSeenCopy =
-        reference.getIsCopy()
-            && ending != null
-            && (ending.write().getTimestamp() <= chain.getBase() || chain.isOwn(ending.write()));
-    ModelNode target = isSeenCopy ? named : resolveNode(named, null, Permission.READ);
+    ModelNode target = resolveNode(named, null, Permission.READ);
     return value.toBuilder()
         .setReference(reference.toBuilder().clearIsCopy().setNode(target.getId()))
         .build();
@@ -420,10 +435,11 @@ final class Evaluation {
       return node;
     }
     Forwarding forwarding = Forwarding.follow(node);
-    passedNodes.addAll(forwarding.passedNodes());
+    passedNodesByNamedId.put(node.getId(), forwarding.passedNodes());
     counterparts.addAll(forwarding.counterparts());
     ModelNode target = forwarding.target();
     if (target == null) {
+      noteUnavailable(node.getId());
       throw abort(createEndedFailure(forwarding.blocker()));
     }
     if (failure == null) {
@@ -455,6 +471,7 @@ final class Evaluation {
   private ModelNode requireExisting(ByteString id) throws InapplicableException {
     ModelNode node = tree.findNode(id);
     if (node == null) {
+      noteUnavailable(id);
       throw abort(FailedGuard.of(GuardFailure.NODE_MISSING, List.of(Fact.ofExistence(id))));
     }
     return node;
@@ -462,9 +479,16 @@ final class Evaluation {
 
   private ModelNode requireLive(ModelNode node) throws InapplicableException {
     if (!node.isLive()) {
+      noteUnavailable(node.getId());
       throw abort(createEndedFailure(node));
     }
     return node;
+  }
+
+  private void noteUnavailable(ByteString namedId) {
+    if (failure == null) {
+      unavailableId = namedId;
+    }
   }
 
   private static FailedGuard createEndedFailure(ModelNode node) {

@@ -1,5 +1,6 @@
 package io.nomadtree.simulator.checker;
 
+import com.google.protobuf.ByteString;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.ErrorDetail;
 import io.nomadtree.protocol.GuardFailure;
@@ -111,6 +112,11 @@ final class ExpectedVerdict {
     if (!authorization.isAllowedWithoutPin(evaluation)) {
       addMissingGrant(authorization.checkOperation(evaluation));
     }
+    ByteString source = chain.findMissedRedirectSource();
+    Certainty isReadable = source == null ? Certainty.CERTAINLY : authorization.checkRead(source);
+    if (isReadable != Certainty.CERTAINLY) {
+      addError(ErrorCode.NOT_AUTHORIZED, isReadable == Certainty.NO);
+    }
     if (failure != null) {
       return;
     }
@@ -123,6 +129,9 @@ final class ExpectedVerdict {
     failedGuard = evaluation.getFailure();
     if (failedGuard == null) {
       addOutcome(Objects.requireNonNull(evaluation.getOutcome()));
+      if (evaluation.isUnobserved()) {
+        commit.addUnobservedIndexes(chain.getIndex());
+      }
     } else if (failedGuard.error() != null) {
       addError(failedGuard.error(), /* isCertain= */ true);
     } else if (chain.isRecovered()) {
@@ -194,6 +203,11 @@ final class ExpectedVerdict {
     if (failure != null || failed == null) {
       return;
     }
+    if (RedirectRule.precedesLastLeadingResolve(chain.getTransaction(), chain.getIndex())
+        && !RedirectRule.isRetry(failed)) {
+      addError(ErrorCode.UNSUPPORTED_VERSION, /* isCertain= */ true);
+      return;
+    }
     if (!chain.getOperation().getResolve().getDismissed()
         && !id.equals(chain.getTransaction().getFirstAttempt())
         && RecoveryClassifier.findWaitingAttempt(history, id) != null) {
@@ -253,7 +267,9 @@ final class ExpectedVerdict {
     Verdict.Builder verdict =
         createFailedVerdict().setGuardFailure(Objects.requireNonNull(failedGuard).kind());
     if (verdict.getGuardFailure() == GuardFailure.NODE_REDIRECTED) {
-      verdict.addAllDependencyRedirects(RedirectRule.listMissedRedirects(tree, history, chain));
+      RedirectRule.listMissedRedirects(tree, history, chain).stream()
+          .filter(redirect -> authorization.checkRead(redirect.getFrom()) != Certainty.NO)
+          .forEach(verdict::addDependencyRedirects);
     }
     List<Write> writes = List.of();
     switch (cause) {

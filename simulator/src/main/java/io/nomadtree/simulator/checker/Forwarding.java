@@ -3,6 +3,7 @@ package io.nomadtree.simulator.checker;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -57,7 +58,8 @@ record Forwarding(
 
   /**
    * Returns the first passed node whose merge is above {@code base}, unless an older merge then
-   * leads out of the subtree that the merges above {@code base} have reached.
+   * leads out of the subtree that the merges above {@code base} have reached, or the target came
+   * below a survivor after {@code base}.
    */
   @Nullable ModelNode findUnseenMerge(long base) {
     ModelNode first = null;
@@ -73,7 +75,21 @@ record Forwarding(
         first = null;
       }
     }
-    return first;
+    return isBelowSurvivorAt(base) ? first : null;
+  }
+
+  /** An ensured target that is no survivor counts as its parent. */
+  private boolean isBelowSurvivorAt(long base) {
+    List<ModelNode> survivors =
+        passedNodes.stream()
+            .map(passed -> Objects.requireNonNull(passed.getPosition().ending()).into())
+            .toList();
+    ModelNode node = target;
+    while (node != null && !survivors.contains(node)) {
+      Position position = node.isEnsured() ? node.getPosition() : node.findPositionAt(base);
+      node = position == null ? null : position.parent();
+    }
+    return node != null;
   }
 
   /** Returns the live holder of the name, or the last one if it lost it by its own tombstone. */

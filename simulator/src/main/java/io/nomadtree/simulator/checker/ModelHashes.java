@@ -18,7 +18,7 @@ final class ModelHashes {
       ByteString.unsignedLexicographicalComparator();
 
   private final List<ByteString> parts = new ArrayList<>();
-  private long omittedTimestampLimit;
+
   private boolean isAbbreviated;
 
   private ModelHashes() {}
@@ -40,14 +40,7 @@ final class ModelHashes {
 
   /** Takes the nodes that lose a fact, each with whether it loses its position. */
   static ByteString hashLosses(Map<ModelNode, Boolean> losses) {
-    return hashLosses(losses, 0);
-  }
-
-  /** Leaves out the pinned timestamps up to {@code omittedTimestampLimit}. */
-  static ByteString hashLosses(Map<ModelNode, Boolean> losses, long omittedTimestampLimit) {
-    ModelHashes hash = new ModelHashes();
-    hash.omittedTimestampLimit = omittedTimestampLimit;
-    return hash.finishLosses(losses);
+    return new ModelHashes().finishLosses(losses);
   }
 
   /** Replaces each text with its hash. */
@@ -97,7 +90,7 @@ final class ModelHashes {
       case REFERENCE -> {
         parts.add(value.getReference().getNode());
         long timestamp = ModelValues.getPinnedTimestamp(value);
-        if (timestamp > omittedTimestampLimit) {
+        if (timestamp != 0) {
           addByte(2);
           parts.add(
               ByteString.copyFrom(ByteBuffer.allocate(Long.BYTES).putLong(timestamp).array()));

@@ -85,18 +85,19 @@ final class RecoveryClassifier {
     if (upload.isListedAsFailed() && presented == null) {
       return null;
     }
-    if (presented != null && presented.getTimestamp() != 0) {
-      return createOwn(presented, presented.getTimestamp());
-    }
-    if (isPlaceholder(transaction)) {
-      return null;
-    }
     TransactionEntry waiting =
         transaction.hasFirstAttempt()
             ? findWaitingAttempt(history, transaction.getFirstAttempt())
             : null;
-    if (waiting != null) {
+    boolean claimsCommit = presented != null && presented.getTimestamp() != 0;
+    if (waiting != null && (!claimsCommit || upload.isListedAsFailed())) {
       return inherit(waiting);
+    }
+    if (presented != null && claimsCommit) {
+      return createOwn(presented, presented.getTimestamp());
+    }
+    if (isPlaceholder(transaction)) {
+      return null;
     }
     if (upload.isListedAsFailed() || (presented == null && cut != Long.MAX_VALUE)) {
       long knownCut = cut == Long.MAX_VALUE ? history.getEpochs().getLastCut(getEpoch(entry)) : cut;

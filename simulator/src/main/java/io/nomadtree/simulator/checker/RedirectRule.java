@@ -93,16 +93,22 @@ final class RedirectRule {
         .toList();
   }
 
-  /** A retry of SDK 0.1.0 names its first attempt only by a resolve, after those of its retries. */
+  /** The target of the last leading resolve is the first attempt. */
   private static TransactionEntry getOldestAttempt(HistoryIndex history, Chain chain) {
     return chain.getTransaction().getOperationsList().stream()
         .takeWhile(RedirectRule::isRetryResolve)
         .map(operation -> history.findTransaction(operation.getResolve().getTransaction()))
         .filter(Objects::nonNull)
-        .reduce(chain.getEntry(), (newer, older) -> isRetry(newer) ? older : newer);
+        .reduce(chain.getEntry(), (_, older) -> older);
   }
 
-  private static boolean isRetry(TransactionEntry attempt) {
+  /** Returns whether the operations up to {@code index}, and the next, all resolve attempts. */
+  static boolean precedesLastLeadingResolve(Transaction transaction, int index) {
+    return index + 1
+        < transaction.getOperationsList().stream().takeWhile(RedirectRule::isRetryResolve).count();
+  }
+
+  static boolean isRetry(TransactionEntry attempt) {
     return attempt.decodeContent().getOperationsList().stream()
         .limit(1)
         .anyMatch(RedirectRule::isRetryResolve);
@@ -113,12 +119,15 @@ final class RedirectRule {
   }
 
   /** {@code work} is the first attempt of the chain's transaction. */
-  private static boolean isSeenByOrigin(TransactionEntry retry, Transaction work, Chain chain) {
+  private static boolean isSeenByClaim(TransactionEntry retry, Transaction work, Chain chain) {
     Recovery ofRetry = retry.getRecovery();
     Recovery own = chain.getRecovery();
-    long origin = ofRetry == null ? retry.getTimestamp() : ofRetry.stamp().getOrigin();
-    return (ofRetry != null && origin <= work.getBase())
-        || (own != null && origin < own.claim().getTimestamp());
+    long firstCommit = ofRetry == null ? 0 : ofRetry.claim().getTimestamp();
+    boolean isResend = own != null && own.isResend();
+    return (isResend && chain.isFromOtherEpoch() && retry.getTimestamp() <= chain.getCut())
+        || (firstCommit != 0
+            && (firstCommit <= work.getBase()
+                || (own != null && firstCommit < own.claim().getTimestamp())));
   }
 
   private static boolean isUnseenRetry(
@@ -136,7 +145,7 @@ final class RedirectRule {
             : work.getBase();
     boolean isSeen =
         insert.getTimestamp() <= base
-            || isSeenByOrigin(retry, work, chain)
+            || isSeenByClaim(retry, work, chain)
             || (work.getStoreSecret() != 0
                 && work.getStoreSecret() == retry.decodeContent().getStoreSecret()
                 && retry.getTimestamp() < first.getTimestamp());

@@ -144,6 +144,7 @@ final class Replay {
         || failure.getError().getCode() != ErrorCode.BASE_LOST
         || failure.getEpoch() != entry.getVerdict().getEpoch()
         || failure.getGuardFailure() == GuardFailure.ALREADY_RESOLVED
+        || failure.getGuardFailure() == GuardFailure.SUCCESSOR_CONFLICT
         || !RetryOperations.isUnchanged(waiting.decodeContent(), transaction)) {
       findings.reportAt(
           entry.getTimestamp(),

@@ -31,8 +31,10 @@ final class SuccessorSearch {
 
   static List<Write> listConflicts(ModelTree tree, Chain chain, Evaluation evaluation) {
     SuccessorSearch search = new SuccessorSearch(tree, chain);
-    ModelOperations.listNamedNodes(search.operation).forEach(search::checkUse);
-    evaluation.getPassedNodes().forEach(node -> search.checkUse(node.getId()));
+    for (ByteString id : ModelOperations.listNamedNodes(search.operation)) {
+      search.checkUse(id);
+      evaluation.getPassedNodes(id).forEach(node -> search.checkUse(node.getId()));
+    }
     evaluation.getRedirects().stream().map(Redirect::getTo).forEach(search::checkUse);
     Outcome outcome =
         Objects.requireNonNullElseGet(

@@ -263,10 +263,11 @@ record VerdictChecker(
     }
   }
 
-  private static boolean describesWrite(
+  private boolean describesWrite(
       CommittedOperation conflict, @Nullable ModelNode node, Write write) {
     boolean isWrittenNode =
         conflict.getNode().equals(write.nodeId())
+            || tree.listImplicitEnsures(conflict.getNode()).contains(write)
             || (write.isExpansion()
                 && node != null
                 && node.streamVersions().anyMatch(version -> version.write().equals(write)));

@@ -102,6 +102,11 @@ final class Verdicts {
     if (verdict.hasClaim() || code == ErrorCode.FAILED_BEFORE_RESTORE) {
       result.clearEffectiveBase();
     }
+    if (verdict.getStatus() == VerdictStatus.REFUSED
+        && verdict.getGuardFailure() == GuardFailure.ALREADY_RESOLVED) {
+      // Resolved work no longer waits, so its retry need not inherit anything.
+      result.clearClaim().clearStamp().clearEffectiveBase();
+    }
     if (code == ErrorCode.BASE_LOST) {
       result.clearConflict().clearFoundValue().clearDependsOn();
       if (verdict.getGuardFailure() == GuardFailure.GUARD_FAILURE_UNSPECIFIED) {
@@ -164,6 +169,7 @@ final class Verdicts {
     }
     verdict.getFallbackIndexesList().forEach(index -> parts.add("fallback " + index));
     verdict.getNewFallbackIndexesList().forEach(index -> parts.add("new fallback " + index));
+    verdict.getUnobservedIndexesList().forEach(index -> parts.add("unobserved " + index));
     verdict.getConflictingIndexesList().forEach(index -> parts.add("conflicting " + index));
     if (verdict.hasClaim()) {
       parts.add(formatClaim(verdict.getClaim()));

@@ -50,6 +50,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Promise 3 beyond the validation table: the named conflict, dependents and invalid verdicts. */
 class CauseSearchTest {
@@ -330,7 +331,7 @@ class CauseSearchTest {
   @Test
   void commitsEditBehindFailedEditOfUnchangedField() {
     refuseAfter(set(ACME, "phone", "2"));
-    rep.commit(set(ACME, "phone", "3"));
+    rep.send(set(ACME, "phone", "3")).addUnobservedIndex(0).commit();
     scenario.assertPasses();
   }
 
@@ -365,15 +366,46 @@ class CauseSearchTest {
     scenario.assertPasses();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void namesTheWriteOfTheFieldAndNotAMergeOfTheNewTarget(boolean namesMerge) {
+    Scenario.Upload edit = office.commit(set(TERMS, "customer", "none"));
+    Scenario.Upload merge = office.commit(merge(BOLT, ACME));
+
+    rep.send(Operations.repoint(TERMS, "customer", Operations.createLiveReference(BOLT)))
+        .refuse(VALUE_CHANGED, (namesMerge ? merge : edit).getOperation(0));
+
+    scenario.assertJudged(!namesMerge);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"correct", "missing", "absentField", "observed"})
+  void commitListsOnlyWhatItReplacedWithoutHavingObservedIt(String variant) {
+    rep.evictEast();
+    Scenario.Upload edit =
+        rep.send(Operations.rename(BOLT, "volt"), set(BOLT, "phone", "2"), set(ACME, "phone", "2"));
+
+    switch (variant) {
+      case "correct" -> edit.addUnobservedIndex(0);
+      case "absentField" -> edit.addUnobservedIndex(0).addUnobservedIndex(1);
+      case "observed" -> edit.addUnobservedIndex(0).addUnobservedIndex(2);
+      default -> {}
+    }
+    edit.commit();
+
+    scenario.assertJudged(variant.equals("correct"));
+  }
+
   @Test
   void judgesTransactionThatObservedNothingByVersions() {
     rep.observeNothing();
     Scenario.Upload unseen = office.commit(set(ACME, "phone", "3"), set(ACME, "phone", "1"));
-    rep.commit(set(ACME, "stock", 1), insert(BOLT, ""), expectChildren(BOLT), delete(BOLT));
+    rep.send(set(ACME, "stock", 1), expectChildren(BOLT), delete(BOLT))
+        .addUnobservedIndex(0)
+        .addUnobservedIndex(2)
+        .commit();
     rep.send(set(ACME, "phone", "2")).refuse(VALUE_CHANGED, unseen.getOperation(1));
-    rep.send(set(ACME_ORDERS, "count", 1), merge(TERMS, WEST))
-        .setOperationIndex(1)
-        .reject(ErrorCode.UNSUPPORTED_VERSION);
+    rep.send(merge(TERMS, WEST)).reject(ErrorCode.UNSUPPORTED_VERSION);
     scenario.assertPasses();
   }
 

@@ -109,7 +109,7 @@ class DisplayCheckerTest {
     office.commit(insert(ACME_CONTACT, "order"));
     rep.advanceBase();
     office.commit(rename(BOLT_CONTACT, "former"));
-    rep.commit(mergeWithChildren(ACME, BOLT));
+    rep.send(mergeWithChildren(ACME, BOLT)).addUnobservedIndex(0).commit();
     rep.commit(delete(ACME_CONTACT));
     scenario.assertLoses("discards the existence");
     scenario.assertViolates(Promise.SERIALIZABLE, "UNSEEN_CHANGE");
@@ -118,7 +118,7 @@ class DisplayCheckerTest {
   @Test
   void countsUncarriedDataAsShownAtBaseOnly() {
     rep.evictEast();
-    rep.commit(set(BOLT, "phone", "2"), delete(BOLT_CONTACT));
+    rep.send(set(BOLT, "phone", "2"), delete(BOLT_CONTACT)).addUnobservedIndex(1).commit();
     scenario.assertPasses();
 
     office.commit(insert(BOLT, "order"));

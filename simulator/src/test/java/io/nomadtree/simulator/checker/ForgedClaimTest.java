@@ -150,10 +150,10 @@ class ForgedClaimTest {
       rep.advanceBase();
     }
     rep.evictEast();
-    Upload edit = rep.commit(rename(BOLT, "volt"));
+    Upload edit = rep.send(rename(BOLT, "volt")).addUnobservedIndex(0).commit();
     scenario.restoreBackup(SETUP_TIMESTAMP);
 
-    rep.resend(edit).commit();
+    rep.resend(edit).addUnobservedIndex(0).commit();
 
     scenario.assertJudged(!isViewLost);
   }

@@ -13,7 +13,6 @@ import static io.nomadtree.simulator.checker.Scenario.ACME_CONTACT;
 import static io.nomadtree.simulator.checker.Scenario.ACME_NOTE;
 import static io.nomadtree.simulator.checker.Scenario.ACME_ORDERS;
 import static io.nomadtree.simulator.checker.Scenario.BOLT;
-import static io.nomadtree.simulator.checker.Scenario.TERMS;
 
 import com.google.protobuf.ByteString;
 import io.nomadtree.protocol.Transaction;
@@ -41,7 +40,7 @@ class ForgedDiscardTest {
     Upload edit =
         office.commit(delete(ACME_NOTE), set(ACME, "phone", "2"), set(ACME, "phone", "1"));
     rep.send(delete(ACME)).refuse(UNSEEN_CHANGE, edit.getOperation(2));
-    scenario.assertViolates(Promise.JUSTIFIED_REFUSAL, "expected {COMMITTED}");
+    scenario.assertViolates(Promise.JUSTIFIED_REFUSAL, "expected {COMMITTED, unobserved 0}");
   }
 
   @ParameterizedTest
@@ -101,10 +100,9 @@ class ForgedDiscardTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void earlierSdkNeedsOwnPlacementOfEachAncestor(boolean isForged) {
+  void deleteWithoutAHashListsNoNodeThatTheChainHasPlaced(boolean isForged) {
     rep.observeNothing();
-    ByteString order = rep.commit(insert(ACME, "order")).getNodeId(0);
-    rep.commit(insert(isForged ? ACME_CONTACT : order, "line"));
+    rep.commit(insert(isForged ? ACME : BOLT, "order"));
     assertDelete(ACME, isForged);
   }
 
@@ -142,22 +140,6 @@ class ForgedDiscardTest {
     assertDelete(ACME, true);
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"nothing", "verdict", "download"})
-  void moveCountsOnlyUntilTheDeviceReceivesSomething(String received) {
-    rep.observeNothing();
-    Transaction relocation = rep.save(move(BOLT, ACME));
-    if (received.equals("download")) {
-      office.commit(set(TERMS, "days", 30));
-      rep.download();
-    }
-    rep.send(relocation).commit();
-    if (received.equals("verdict")) {
-      rep.receiveVerdicts();
-    }
-    assertDelete(ACME, !received.equals("nothing"));
-  }
-
   @Test
   void reportsUnlistedOwnPathOfADeleteWithAHash() {
     rep.commit(insert(ACME, "order"));
@@ -185,7 +167,7 @@ class ForgedDiscardTest {
     Upload unrelated = scenario.refuseAfter(office, rep, delete(BOLT));
     office.commit(delete(ACME_NOTE));
     rep.send(delete(ACME)).failWith(UNSEEN_CHANGE, unrelated);
-    scenario.assertViolates(Promise.JUSTIFIED_REFUSAL, "expected {COMMITTED}");
+    scenario.assertViolates(Promise.JUSTIFIED_REFUSAL, "expected {COMMITTED, unobserved 0}");
   }
 
   private void assertDelete(ByteString nodeId, boolean isForged) {

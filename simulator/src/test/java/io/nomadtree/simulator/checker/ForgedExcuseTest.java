@@ -37,17 +37,6 @@ class ForgedExcuseTest {
   }
 
   @Test
-  void acceptsUnobservedDeleteOfNodeThatItsTransactionEnsuredOutsideTheView() {
-    rep.evictEast();
-    rep.observeNothing();
-    rep.commit(
-        ensure(BOLT, "orders"),
-        add(getEnsuredId(BOLT, "orders"), "count", 1),
-        delete(Scenario.EAST));
-    scenario.assertPasses();
-  }
-
-  @Test
   void reportsDeleteOfOrderThatWasForwardedFromOutsideTheView() {
     rep.evictEast();
     rep.observeNothing();

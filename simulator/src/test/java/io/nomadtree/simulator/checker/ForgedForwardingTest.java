@@ -54,6 +54,25 @@ class ForgedForwardingTest {
   }
 
   @CartesianTest
+  void unseenMergeReplacesOnlyTheGrantOnWhatTheSurvivorHadAtTheBase(
+      @Values(booleans = {false, true}) boolean isMovedAfterBase,
+      @Values(booleans = {false, true}) boolean isCommitted) {
+    ByteString namesake = commitOperation(insert(ACME, "terms"));
+    if (!isMovedAfterBase) {
+      commitOperation(Operations.move(TERMS, BOLT));
+    }
+    registerPin();
+    if (isMovedAfterBase) {
+      commitOperation(Operations.move(TERMS, BOLT));
+    }
+    commitOperation(merge(ACME, BOLT));
+
+    sendOrder(namesake, TERMS, isCommitted);
+
+    scenario.assertJudged(isCommitted != isMovedAfterBase);
+  }
+
+  @CartesianTest
   void seenMergeWithinTheSurvivorNeedsNoGrant(
       @Values(booleans = {false, true}) boolean isInside,
       @Values(booleans = {false, true}) boolean isCommitted) {

@@ -10,17 +10,15 @@ import static io.nomadtree.simulator.checker.Operations.insert;
 import static io.nomadtree.simulator.checker.Scenario.ACME;
 import static io.nomadtree.simulator.checker.Scenario.BOLT;
 import static io.nomadtree.simulator.checker.Scenario.TERMS;
-import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.nomadtree.core.Resolutions;
+import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.Operation;
 import io.nomadtree.protocol.Redirect;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.simulator.checker.Scenario.Upload;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.cartesian.CartesianTest;
@@ -94,7 +92,8 @@ class ForgedLegacyRetryTest {
       rejectAsRedirected(retry);
     }
 
-    assertAccepted(isCommitted != (variant.equals("missed") || variant.equals("secondRetry")));
+    scenario.assertJudged(
+        isCommitted != (variant.equals("missed") || variant.equals("secondRetry")));
   }
 
   @CartesianTest
@@ -111,7 +110,7 @@ class ForgedLegacyRetryTest {
             forgedDetail.equals("code") ? BASE_LOST : GUARD_FALSE_AT_BASE,
             forgedDetail.equals("guard") ? NODE_MISSING : NODE_REDIRECTED);
 
-    assertAccepted(forgedDetail.equals("none"));
+    scenario.assertJudged(forgedDetail.equals("none"));
   }
 
   @Test
@@ -120,7 +119,7 @@ class ForgedLegacyRetryTest {
 
     rep.retry(refund).commit();
 
-    assertAccepted(false);
+    scenario.assertJudged(false);
   }
 
   @Test
@@ -130,40 +129,27 @@ class ForgedLegacyRetryTest {
 
     rep.send(rep.saveRetry(refund).toBuilder().addOperations(1, secondResolve).build()).commit();
 
-    assertAccepted(false);
+    scenario.assertJudged(false);
   }
 
   @CartesianTest
-  void firstResolveOfAFirstAttemptDecides(
-      @Values(booleans = {false, true}) boolean hasSeenRedirect,
-      @Values(booleans = {false, true}) boolean isSecondRetry,
+  void leadingResolvesOfTwoWorksAreUnsupported(
       @Values(booleans = {false, true}) boolean namesFirstAttempt,
       @Values(booleans = {false, true}) boolean isCommitted) {
-    redirectOrder();
-    Upload newer = sendFailure(rep);
-    Upload first = hasSeenRedirect ? newer : refund;
-    List<Operation> operations =
-        new ArrayList<>(
-            List.of(
-                createResolve(first),
-                createResolve(hasSeenRedirect ? refund : newer),
-                createCredit(ACME),
-                createOrderEdit()));
-    if (isSecondRetry) {
-      operations.addFirst(createResolve(sendFailure(rep, createResolve(first))));
-    }
-    Transaction.Builder retry = rep.save(operations.toArray(Operation[]::new)).toBuilder();
+    Upload other = sendFailure(rep);
+    Transaction.Builder retry =
+        rep.save(createResolve(refund), createResolve(other), createCredit(BOLT)).toBuilder();
     if (namesFirstAttempt) {
-      retry.setFirstAttempt(operations.getFirst().getResolve().getTransaction());
+      retry.setFirstAttempt(refund.transaction.getId());
     }
 
     if (isCommitted) {
       rep.send(retry.build()).commit();
     } else {
-      rejectAsRedirected(rep.send(retry.build()));
+      rep.send(retry.build()).reject(ErrorCode.UNSUPPORTED_VERSION);
     }
 
-    assertAccepted(isCommitted == hasSeenRedirect);
+    scenario.assertJudged(!isCommitted);
   }
 
   @Test
@@ -172,7 +158,7 @@ class ForgedLegacyRetryTest {
 
     rep.send(rep.saveRetry(refund).toBuilder().removeOperations(0).build()).commit();
 
-    assertAccepted(false);
+    scenario.assertJudged(false);
   }
 
   /** Commits the order below BOLT, without its refused set. Both devices download that commit. */
@@ -221,10 +207,5 @@ class ForgedLegacyRetryTest {
 
   private static Operation createResolve(Upload failure) {
     return Operations.resolve(failure.transaction.getId());
-  }
-
-  private void assertAccepted(boolean expected) {
-    CheckResult result = scenario.check();
-    assertThat(result.isPassed()).as(result.formatSummary()).isEqualTo(expected);
   }
 }

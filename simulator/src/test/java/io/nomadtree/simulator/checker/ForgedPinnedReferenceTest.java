@@ -8,7 +8,6 @@ import static io.nomadtree.simulator.checker.Scenario.ACME;
 import static io.nomadtree.simulator.checker.Scenario.BOLT;
 import static io.nomadtree.simulator.checker.Scenario.TERMS;
 
-import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.Operation;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.Value;
@@ -27,7 +26,6 @@ class ForgedPinnedReferenceTest {
   private final Scenario.Device office = scenario.addDevice("office");
   private final Scenario.Device rep = scenario.addDevice("rep");
 
-  /** The hash of a pinned timestamp of 0 equals the one that leaves timestamps out. */
   @BeforeEach
   void pinWithoutTimestamp() {
     office.commit(setPin(0));
@@ -68,20 +66,26 @@ class ForgedPinnedReferenceTest {
   void reportsDependencyOnFailedRepinThatOwnWorkOverwrote() {
     rep.observeNothing();
     Upload failed = scenario.refuseAfter(office, rep, setPin(10));
-    rep.commit(setPin(BASE));
+    rep.send(setPin(BASE)).addUnobservedIndex(0).commit();
     rep.send(EXPECT_PIN).failWith(PREDICATE_FALSE, failed);
     scenario.assertViolates(Promise.JUSTIFIED_REFUSAL, "expected {COMMITTED}");
   }
 
-  @Test
-  void reportsPrunedHistoryOfReplayedExpect() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void replayedExpectFailsIfAnotherTransactionHasPinnedItsFieldAgain(boolean isRepinned) {
     rep.observeNothing();
     Upload first = scenario.refuseAfter(office, rep, EXPECT_PIN);
+    office.commit(set(TERMS, "days", null));
+    if (isRepinned) {
+      office.advanceBase();
+      office.commit(setPin(BASE));
+    }
     rep.advanceBase();
-    Upload retry = rep.retry(first);
-    rep.recorder.allowError(ErrorCode.HISTORY_PRUNED, retry.transaction.getId());
-    retry.setOperationIndex(1).reject(ErrorCode.HISTORY_PRUNED);
-    scenario.assertViolates(Promise.JUSTIFIED_REFUSAL, "HISTORY_PRUNED");
+
+    rep.send(rep.saveRetry(first, Scenario.listReplayedOperations(first).subList(0, 2))).commit();
+
+    scenario.assertJudged(!isRepinned);
   }
 
   @Test

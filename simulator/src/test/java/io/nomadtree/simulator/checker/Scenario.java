@@ -457,6 +457,11 @@ final class Scenario {
       return this;
     }
 
+    Upload addUnobservedIndex(int index) {
+      verdict.addUnobservedIndexes(index);
+      return this;
+    }
+
     Upload addRedirect(int index, ByteString from, ByteString to) {
       verdict.addRedirects(Redirect.newBuilder().setOperationIndex(index).setFrom(from).setTo(to));
       return this;

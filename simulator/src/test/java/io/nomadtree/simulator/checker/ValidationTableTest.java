@@ -288,6 +288,9 @@ class ValidationTableTest {
               List.of(mergeWithChildren(ACME, BOLT))),
           new Commutation("merge, into edited", set(BOLT, "phone", "2"), merge(ACME, BOLT)));
 
+  private static final Set<String> DELETES_OF_LESS_THAN_OBSERVED =
+      Set.of("delete, descendant", "delete, descendant moved out", "delete, field removed");
+
   private final Scenario scenario = new Scenario();
   private final Scenario.Device office = scenario.addDevice("office");
   private final Scenario.Device rep = scenario.addDevice("rep");
@@ -329,7 +332,11 @@ class ValidationTableTest {
   @FieldSource("COMMUTATIONS")
   void acceptsCommitOfCommutingOperation(Commutation commutation) {
     commitUnseen(commutation.unseen());
-    rep.commit(commutation.own().toArray(Operation[]::new));
+    Scenario.Upload own = rep.send(commutation.own().toArray(Operation[]::new));
+    if (DELETES_OF_LESS_THAN_OBSERVED.contains(commutation.name())) {
+      own.addUnobservedIndex(0);
+    }
+    own.commit();
     scenario.assertPasses();
   }
 
@@ -338,7 +345,7 @@ class ValidationTableTest {
   void reportsRefusalOfCommutingOperation(Commutation commutation) {
     Scenario.Upload unseen = commitUnseen(commutation.unseen());
     sendOwn(commutation.own()).refuse(VALUE_CHANGED, unseen.getOperation(0));
-    scenario.assertViolates(Promise.JUSTIFIED_REFUSAL, "expected {COMMITTED}");
+    scenario.assertViolates(Promise.JUSTIFIED_REFUSAL, "expected {COMMITTED");
   }
 
   static Stream<Conflict> streamLosses() {
