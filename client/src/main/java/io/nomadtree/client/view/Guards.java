@@ -131,7 +131,7 @@ final class Guards {
   }
 
   private void checkTarget(Value value) {
-    if (Values.isLiveReference(value) && !value.getReference().getIsCopy()) {
+    if (Values.isLiveReference(value)) {
       checkNotEnded(value.getReference().getNode());
     }
   }

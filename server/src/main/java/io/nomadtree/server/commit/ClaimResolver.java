@@ -82,7 +82,7 @@ record ClaimResolver(UploadContext upload, Chain chain, ResolutionTracker resolu
   private Result createOwn(Claim claim, long origin) {
     Chain.Link link = chain.getCurrent();
     Stamp stamp = createStamp(link.envelope, link.timestamp, origin);
-    return new Result(createWork(claim, stamp), null);
+    return new Result(createWork(link.envelope, claim, stamp), null);
   }
 
   private static Stamp createStamp(Transaction envelope, long verdictTimestamp, long origin) {
@@ -93,8 +93,9 @@ record ClaimResolver(UploadContext upload, Chain chain, ResolutionTracker resolu
         .build();
   }
 
-  private RecoveredWork createWork(Claim claim, Stamp stamp) {
-    return RecoveredWork.create(claim, stamp, upload.epochs(), upload.request().getIsExactOrder());
+  private RecoveredWork createWork(Transaction envelope, Claim claim, Stamp stamp) {
+    return RecoveredWork.create(
+        claim, stamp, envelope.getEpoch(), upload.epochs(), upload.request().getIsExactOrder());
   }
 
   private Result inheritClaim(QueuedTransaction retry, TransactionFact waiting) {
@@ -120,7 +121,7 @@ record ClaimResolver(UploadContext upload, Chain chain, ResolutionTracker resolu
             ? null
             : matchOperations(
                 retry, waiting, Set.copyOf(claim.getFallbackIndexesList()), inherited);
-    return new Result(createWork(inherited.build(), stamp), amendment);
+    return new Result(createWork(envelope, inherited.build(), stamp), amendment);
   }
 
   /**

@@ -86,6 +86,13 @@ final class ResolutionTracker {
     if (previous.hasResolvedBy()) {
       throw Failure.createRefusal(GuardFailure.ALREADY_RESOLVED, previous.getResolvedBy());
     }
+    if (resolve.getDismissed() && hasUnseenResend(previous)) {
+      throw Failure.createInvalid(
+          ErrorCode.BASE_LOST,
+          "a retry of transaction "
+              + TransactionIds.format(id)
+              + " had committed before a restore, and has come to wait since the dismissal's base");
+    }
     boolean isRetry = id.equals(envelope.getFirstAttempt());
     if (!isRetry && !resolve.getDismissed() && findWaitingAttempt(id) != null) {
       // Only a retry that names its first attempt inherits the claim.
@@ -102,6 +109,16 @@ final class ResolutionTracker {
             .addAllRedirects(isRetry ? envelope.getRedirectsList() : List.of())
             .build();
     uncommitted.put(id, new Uncommitted(resolution, target));
+  }
+
+  /** Returns whether {@code record} names another store's resend that waits above the base. */
+  private boolean hasUnseenResend(Resolution record) {
+    if (!record.hasWaitingAttempt()
+        || record.getWaitingAttempt().getHomeKey() == upload.request().getHomeKey()) {
+      return false;
+    }
+    Verdict verdict = getTransaction(record.getWaitingAttempt()).getVerdict();
+    return verdict.getClaim().getTimestamp() != 0 && verdict.getTimestamp() > chain.getBase();
   }
 
   /** Returns the attempt whose claim a retry of {@code firstAttempt} inherits, or null. */

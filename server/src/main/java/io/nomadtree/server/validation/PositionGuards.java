@@ -82,17 +82,18 @@ record PositionGuards(
       successors.checkForwardedEnsure(resolver.getFormerTargets(), name);
     }
     boolean isLive = !history.isEmpty() && tree.findEnd(node, NodeHistory.LATEST) == null;
-    if (!isLive) {
-      TreeFacts.Slot slot = tree.getSlot(parent, name, /* isTaking= */ true);
-      if (isForwarded && slot.isPresent()) {
-        node = Objects.requireNonNull(slot.child());
-      } else {
-        checkDepth(parent);
-        requireFreeName(parent, name, node);
-        effects.open(node, history, Header.createLive(writer, parent, name));
+    TreeFacts.Slot slot = isLive ? null : tree.getSlot(parent, name, /* isTaking= */ true);
+    if (slot != null && !(isForwarded && slot.isPresent())) {
+      checkDepth(parent);
+      requireFreeName(parent, name, node);
+      effects.open(node, history, Header.createLive(writer, parent, name));
+    } else {
+      node = slot == null ? node : Objects.requireNonNull(slot.child());
+      if (writer.stamp() != null) {
+        // This waits for a child that its shard has yet to create.
+        tree.getHeader(node);
+        effects.addPresenceMark(node, writer);
       }
-    } else if (writer.stamp() != null) {
-      effects.addPresenceMark(node, writer);
     }
     if (isForwarded) {
       forwardEnsuredId(requestedParent, name, node, writer);
@@ -134,7 +135,7 @@ record PositionGuards(
     effects.lockStructure(node);
     Header header = resolver.requireLive(node, Grants.Right.WRITE);
     NodeId parent = forwardParent(NodeId.of(move.getParent()), header.name());
-    successors.checkStructure(Fact.ofParent(node));
+    successors.checkRelocation(Fact.ofParent(node));
     boolean isInPlace = header.parent().equals(parent);
     author.requireOverwritable(
         Fact.ofParent(node),
@@ -160,7 +161,7 @@ record PositionGuards(
     Header header = resolver.requireLive(node, Grants.Right.WRITE);
     boolean hasName = header.name().equals(rename.getName());
     authorizeNewName(node, header, rename.getName());
-    successors.checkStructure(Fact.ofName(node));
+    successors.checkRelocation(Fact.ofName(node));
     author.requireOverwritable(
         Fact.ofName(node),
         () -> Values.ofText(header.name()),

@@ -18,12 +18,15 @@ import java.util.Set;
  */
 public record RecoveredWork(Claim claim, Stamp stamp, long successorBound, boolean isExactOrder) {
 
+  /** {@code epoch} is that of the transaction which got {@code stamp}. */
   public static RecoveredWork create(
-      Claim claim, Stamp stamp, Epochs epochs, boolean isExactOrder) {
-    long bound =
-        claim.getTimestamp() == 0
-            ? stamp.getSequence()
-            : Math.min(stamp.getSequence(), epochs.findCutBelow(claim.getTimestamp()));
+      Claim claim, Stamp stamp, int epoch, Epochs epochs, boolean isExactOrder) {
+    long bound = stamp.getSequence();
+    if (claim.getTimestamp() != 0) {
+      // The epoch tells the cut also if later epochs have lower timestamps than the first commit.
+      long cut = Math.max(epochs.getSharedThrough(epoch), epochs.findCutBelow(0));
+      bound = Math.min(bound, Math.min(cut, epochs.findCutBelow(claim.getTimestamp())));
+    }
     return new RecoveredWork(claim, stamp, bound, isExactOrder);
   }
 

@@ -47,8 +47,15 @@ record SuccessorGuard(
     }
   }
 
-  /** Checks a write of an existence, parent, name or edge. */
-  void checkStructure(Fact fact) {
+  /** Checks a move or rename, which writes {@code position}. */
+  void checkRelocation(Fact position) {
+    if (canHaveSuccessors()) {
+      checkStructure(position);
+      checkEnsures(tree.listReferences(position.node(), getSince()));
+    }
+  }
+
+  private void checkStructure(Fact fact) {
     checkVersions(fact, _ -> true);
   }
 
