@@ -33,6 +33,8 @@ export interface Notice {
   readonly retryTimestamp?: Timestamp;
   /** The replica has shown the effect of that retry. A later change does not revoke this. */
   readonly isConfirmed?: boolean;
+  /** The retry ran as the rep. Once it is downloaded, only a hold or a backorder is announced. */
+  readonly isDeferred?: boolean;
 }
 
 export const NOTICES_NAME = "notices";
@@ -49,7 +51,15 @@ export function recordNotices(device: Device, repName: string): void {
     const sent = describeWork(transaction);
     const account = retry?.redirects?.find(({ from }) => from === sent.account)?.to ?? sent.account;
     const retryTimestamp = retry?.resolvedBy.commitTimestamp;
-    const notice = { transactionId, work: { ...sent, account }, state, text, retryTimestamp };
+    const isDeferred = retry?.resolvedBy.author === repName;
+    const notice = {
+      transactionId,
+      work: { ...sent, account },
+      state,
+      text,
+      retryTimestamp,
+      isDeferred,
+    };
     writeStoredState(repName, NOTICES_NAME, [notice, ...listOtherNotices(repName, transactionId)]);
   };
   const recordFallbacks = (transaction: Transaction, { fallbackIndexes }: CommittedVerdict) => {
@@ -75,28 +85,25 @@ export function recordNotices(device: Device, repName: string): void {
       } else {
         const text = `This was sent again by ${cause}, possibly amended.`;
         addNotice(transaction, "committed", text, resolution);
-        confirmRetries();
       }
+    } else if (!dismissed) {
+      // After a restore, the server retries waiting work as its author.
+      addNotice(transaction, "committed", "", resolution);
     }
+    settleRetries();
   };
 
-  const confirmRetries = () => {
+  const settleRetries = () => {
     const notices = listNotices(repName);
-    const confirmed = notices.filter(
-      ({ work, retryTimestamp, isConfirmed }) =>
-        retryTimestamp &&
-        !isConfirmed &&
-        retryTimestamp <= device.getWatermark() &&
-        device.read((reader) => isApplied(reader, work)),
+    const settled = device.read((reader) =>
+      notices.flatMap((notice) => settleRetry(reader, device.getWatermark(), notice) ?? []),
     );
-    if (confirmed.length > 0) {
-      const confirmNotice = (notice: Notice) =>
-        confirmed.includes(notice) ? { ...notice, isConfirmed: true } : notice;
-      writeStoredState(repName, NOTICES_NAME, notices.map(confirmNotice));
+    if (notices.some((notice, index) => notice !== settled[index])) {
+      writeStoredState(repName, NOTICES_NAME, settled);
     }
   };
 
-  device.addChangeListener(confirmRetries);
+  device.addChangeListener(settleRetries);
   device.addCommitListener(({ transaction, verdict }) => recordFallbacks(transaction, verdict));
   device.addResolutionListener(({ transaction, ...resolution }) =>
     recordResolution(transaction, resolution),
@@ -115,13 +122,27 @@ export function listCurrentNotices(
   return device.read((reader) =>
     notices
       .filter((notice) => !isOwnCommit(notice) || !pendingIds.has(notice.transactionId))
-      .filter(({ transactionId }) => !failedIds.has(transactionId))
+      .filter(({ transactionId, isDeferred }) => !isDeferred && !failedIds.has(transactionId))
       .map((notice) => completeNotice(reader, device.getWatermark(), notice)),
   );
 }
 
 function isOwnCommit({ state, retryTimestamp }: Notice): boolean {
   return state === "committed" && !retryTimestamp;
+}
+
+/** Records the outcome of a downloaded retry. Returns undefined if it needs no notice. */
+function settleRetry(reader: TreeReader, watermark: Timestamp, notice: Notice): Notice | undefined {
+  const { transactionId, work, state, retryTimestamp } = notice;
+  if (!retryTimestamp || watermark < retryTimestamp || notice.isConfirmed) {
+    return notice;
+  }
+  if (!notice.isDeferred) {
+    return isApplied(reader, work) ? { ...notice, isConfirmed: true } : notice;
+  }
+  const node = findCommittedNode(reader, work);
+  const text = node && describeShortages(toOrder(reader, node)).join("\n");
+  return text ? { transactionId, work, state, text } : undefined;
 }
 
 function isApplied(reader: TreeReader, work: Work): boolean {

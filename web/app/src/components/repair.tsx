@@ -18,6 +18,9 @@ import { DETAIL_LABELS, type Account } from "../sales.js";
 import { describeWork, saveEdit, toText, type Work } from "../work.js";
 import { AccountSelect, ErrorMessage, Form } from "./controls.js";
 
+const WAITING_REASON =
+  "The office's data was restored from a backup, and this does not fit it yet. The office's server tries it again by itself, and the office can see it. Do not enter it again unless you discard it.";
+
 interface CardProps {
   failure: Refusal;
   isDisabled: boolean;
@@ -45,6 +48,10 @@ export function Repair({ accounts, ...card }: CardProps & { accounts: Account[] 
   const permanentReason = explainPermanentFailure(card.failure);
   if (permanentReason !== undefined) {
     return <RepairForm {...card} reason={permanentReason} />;
+  }
+  // Recovered work accepts consent, but no redirect or replacement.
+  if (verdict.waiting) {
+    return <RepairForm {...card} reason={WAITING_REASON} amendments={{}} />;
   }
   if (verdict.guardFailure === "VALUE_CHANGED" && work.edit && account) {
     return <EditRepair {...props} account={account} edit={work.edit} entered={work.content} />;
@@ -83,9 +90,6 @@ function explainFailure(failure: Refusal, cause: string): string {
     return `This conflicts with a change ${cause}, which your tablet had not received.`;
   }
   const { code, message } = verdict.error;
-  if (code === "BASE_LOST") {
-    return "The office's data was restored from a backup that lacks something which this needs. Your tablet sends it again by itself once that has arrived.";
-  }
   return `The office did not accept this: ${code === "NOT_AUTHORIZED" ? "you have no permission for it" : message}.`;
 }
 
@@ -105,7 +109,7 @@ function isDeletedStockRefusal({ transaction, verdict }: Refusal): boolean {
 function listBackorderReplacements(failure: Refusal) {
   const index = failure.verdict.operationIndex;
   const failed = failure.transaction.operations[index];
-  return isDeletedStockRefusal(failure) && isStockChange(failed)
+  return !failure.verdict.waiting && isDeletedStockRefusal(failure) && isStockChange(failed)
     ? [[index, markBackorder(failed.otherwise)] as const]
     : [];
 }

@@ -3,6 +3,8 @@ package io.nomadtree.importer;
 import io.nomadtree.client.ServerClient;
 import io.nomadtree.client.connection.ClientOptions;
 import io.nomadtree.core.Timestamps;
+import io.nomadtree.protocol.WaitForArchiveRequest;
+import io.nomadtree.protocol.WaitForArchiveResponse;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -30,8 +32,12 @@ public record Importer(
   /** The heap for each buffered key, so that the buffer and the cache take about a quarter. */
   private static final int HEAP_BYTES_PER_KEY = 2048;
 
-  /** The line that reports a finished import, and the number of rows that it skipped. */
-  public record Summary(String text, long errorCount) {}
+  /**
+   * The line that reports a finished import, and the number of rows that it skipped.
+   *
+   * @param isUnarchived whether the cluster has an archive that does not hold the import yet
+   */
+  public record Summary(String text, long errorCount, boolean isUnarchived) {}
 
   /** Returns the name that identifies the part in {@code directory} across runs. */
   public static String getPartName(Path directory) throws IOException {
@@ -73,8 +79,19 @@ public record Importer(
               : importer.importInput(
                   inputs.getFirst(), selectTarget(server, settings, report), report);
       result.checkDifferences();
-      return new Summary(formatResult(result), result.errorCount());
+      return new Summary(
+          formatResult(result), result.errorCount(), !isDryRun && !waitForArchive(server));
     }
+  }
+
+  /** Returns false if the cluster has an archive, and that has not caught up. */
+  private static boolean waitForArchive(ServerClient server) {
+    WaitForArchiveResponse reply =
+        server.send(
+            "/v1/archive/wait",
+            WaitForArchiveRequest.getDefaultInstance(),
+            WaitForArchiveResponse.parser());
+    return !reply.hasArchived() || reply.getArchived();
   }
 
   private InputImporter.TargetOpener selectTarget(

@@ -248,6 +248,7 @@ final class Uploader {
         .setProtocolVersion(Limits.PROTOCOL_VERSION)
         .setHomeKey(id.getHomeKey())
         .setEpoch(epoch)
+        .setIsImport(true)
         .setSkipDownload(true);
   }
 

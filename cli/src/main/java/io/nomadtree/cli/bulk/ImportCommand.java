@@ -1,5 +1,6 @@
 package io.nomadtree.cli.bulk;
 
+import io.nomadtree.cli.ArchiveWarning;
 import io.nomadtree.cli.ConnectionOptions;
 import io.nomadtree.cli.DurationConverter;
 import io.nomadtree.cli.device.EndpointConnection;
@@ -147,6 +148,9 @@ public final class ImportCommand implements Callable<Integer> {
                 timeout)
             .importInputs(options, spec.commandLine().getErr());
     spec.commandLine().getOut().println(summary.text());
+    if (summary.isUnarchived()) {
+      ArchiveWarning.printWarning(spec);
+    }
     return summary.errorCount() > 0 ? EXIT_CODE_SKIPPED_ROWS : ExitCode.OK;
   }
 

@@ -7,6 +7,9 @@ import static org.junit.jupiter.api.Assertions.assertAll;
 import io.nomadtree.client.ServerClient;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.integration.commands.CommandResult;
+import io.nomadtree.integration.faults.Conditions;
+import io.nomadtree.protocol.ErrorCode;
+import io.nomadtree.protocol.FindTransactionsRequest;
 import io.nomadtree.protocol.ReadRequest;
 import io.nomadtree.server.auth.Principal;
 import io.nomadtree.server.cluster.ClusterOrigin;
@@ -67,7 +70,7 @@ class RepeatedImportTest extends RestoreTestBase {
   }
 
   @Test
-  void commitsOrderAfterTheLostUpdateIsRepeatedWithOtherChangedFields() throws IOException {
+  void commitsOrderAfterTheLostUpdateIsRepeatedWithOtherChangedFields() throws Exception {
     importRows("acme,A");
     Path backup = createBackup("backup");
     openDevice("office").commit("{'op':'set','node':'/sales/acme','field':'city','value':'C'}");
@@ -77,9 +80,9 @@ class RepeatedImportTest extends RestoreTestBase {
     rep.sync();
 
     importRows("acme,A\nbolt,B", "--update");
-    runOnCluster(List.of("transactions", "retry-base-lost"));
 
-    assertThat(listNodeIds("/sales/bolt/order")).hasSize(1);
+    Conditions.waitUntil(
+        "the server has retried the order", () -> listNodeIds("/sales/bolt/order").size() == 1);
   }
 
   @Test
@@ -129,8 +132,7 @@ class RepeatedImportTest extends RestoreTestBase {
     importRows("cole,C", "--update");
     importRows("cole,C\nbolt,B", "--update");
     NodeId lostId = listNodeIds("/sales/bolt").getFirst();
-    JsonDevice rep = openDevice("rep");
-    String order = rep.commit(ORDER).get("transaction").asText();
+    JsonDevice rep = commitOrder();
     restoreCluster(backup, LAYOUT);
 
     // The backup has no store, and the update still waits.
@@ -140,9 +142,13 @@ class RepeatedImportTest extends RestoreTestBase {
     rep.sync();
 
     assertThat(listNodeIds("/sales")).hasSize(4).doesNotContain(lostId);
-    String redirect = lostId + "=" + listNodeIds("/sales/bolt").getFirst();
-    runOnCluster(List.of("transactions", "retry", order, "--redirect", redirect));
-    assertThat(listNodeIds("/sales/bolt/order")).hasSize(1);
+    try (ServerClient server = createServerClient()) {
+      assertThat(
+              server.findTransactions(
+                  FindTransactionsRequest.newBuilder().setUnresolvedOnly(true).build()))
+          .extracting(record -> record.getVerdict().getError().getCode())
+          .containsOnly(ErrorCode.BASE_LOST);
+    }
   }
 
   /** Each plan depends on a node that the restore loses: that of a path, or of a reference. */
