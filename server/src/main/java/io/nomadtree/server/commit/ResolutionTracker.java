@@ -86,7 +86,9 @@ final class ResolutionTracker {
     if (previous.hasResolvedBy()) {
       throw Failure.createRefusal(GuardFailure.ALREADY_RESOLVED, previous.getResolvedBy());
     }
-    if (resolve.getDismissed() && hasUnseenResend(previous)) {
+    boolean predatesRestore =
+        chain.getRecoveredWork() != null || !upload.epochs().isCurrent(envelope.getEpoch());
+    if (resolve.getDismissed() && predatesRestore && hasUnseenResend(previous)) {
       throw Failure.createInvalid(
           ErrorCode.BASE_LOST,
           "a retry of transaction "
