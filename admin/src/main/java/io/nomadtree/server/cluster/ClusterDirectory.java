@@ -161,9 +161,13 @@ public record ClusterDirectory(Path path) {
    * settings. Returns the configuration files.
    */
   public List<Path> setArchive(@Nullable ObjectStoreLocation requested) throws IOException {
-    ArchiveFiles archiveFiles = new ArchiveFiles(path);
     ObjectStoreLocation store =
-        archiveFiles.prepareStore(requested, readFirstConfiguration().cluster());
+        new ArchiveFiles(path).prepareStore(requested, readFirstConfiguration().cluster());
+    return editArchive(archive -> archive.withStoreLocation(store));
+  }
+
+  /** Changes {@code archive} in the configuration of every node, and returns those files. */
+  public List<Path> editArchive(UnaryOperator<ArchiveConfiguration> edit) throws IOException {
     List<Path> files =
         Stream.concat(
                 readManifest().listNodeIds().stream().map(this::getConfigurationFile),
@@ -171,13 +175,13 @@ public record ClusterDirectory(Path path) {
             .filter(Files::exists)
             .toList();
     for (Path file : files) {
-      archiveFiles.copySecretsTo(Objects.requireNonNull(file.getParent()));
+      new ArchiveFiles(path).copySecretsTo(Objects.requireNonNull(file.getParent()));
       NodeConfiguration configuration = JsonFiles.read(file, NodeConfiguration.class);
       JsonFiles.write(
           file,
           configuration.withArchive(
-              Objects.requireNonNullElse(configuration.archive(), ArchiveConfiguration.NONE)
-                  .withStoreLocation(store)));
+              edit.apply(
+                  Objects.requireNonNullElse(configuration.archive(), ArchiveConfiguration.NONE))));
     }
     return files;
   }

@@ -3,8 +3,11 @@ package io.nomadtree.bench.nomadtree;
 import io.nomadtree.bench.workload.Scenario;
 import io.nomadtree.bench.workload.ScenarioProperties;
 import io.nomadtree.bench.workload.Workload;
+import io.nomadtree.server.archive.ArchiveSettings.GatePolicy;
+import io.nomadtree.server.cluster.ClusterDirectory;
 import io.nomadtree.server.cluster.LocalCluster;
 import io.nomadtree.server.cluster.LocalClusterOptions;
+import io.nomadtree.server.node.ArchiveConfiguration;
 import io.nomadtree.server.node.NodeMain;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -34,6 +37,8 @@ public final class LoadGenerator {
   private final int jitWarmupSeconds;
   private final int intervalSeconds;
   private final boolean restartsNodes;
+  private final boolean hasArchive;
+  private final boolean holdsSyncs;
   private final String profileFile;
   private final String profileEvent;
 
@@ -43,6 +48,8 @@ public final class LoadGenerator {
     jitWarmupSeconds = properties.takeInteger("jit_warmup", 15, 0);
     intervalSeconds = properties.takeInteger("interval", 0, 0);
     restartsNodes = properties.takeBoolean("restart");
+    hasArchive = !properties.takeBoolean("no_archive");
+    holdsSyncs = properties.takeBoolean("hold_syncs");
     profileFile = properties.takeText("profile", "");
     profileEvent = properties.takeText("profile_event", "cpu");
     properties.checkAllTaken();
@@ -79,6 +86,13 @@ public final class LoadGenerator {
         options.withJvmOptions(extraJvmOptions), List.of(warmupTree, measuredTree));
     Progress.report("starting a copy of the loaded cluster");
     template.copyTo(clusterDirectory);
+    ClusterDirectory.open(clusterDirectory)
+        .editArchive(
+            archive ->
+                hasArchive
+                    ? archive.withGate(
+                        new GatePolicy(/* isRequired= */ false, holdsSyncs, /* holdsFeed= */ true))
+                    : ArchiveConfiguration.NONE);
     try (LocalCluster cluster =
         LocalCluster.start(clusterDirectory, options.withJvmOptions(jvmOptions))) {
       try {

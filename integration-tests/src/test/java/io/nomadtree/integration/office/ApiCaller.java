@@ -65,6 +65,13 @@ record ApiCaller(String url, String token, String topPath) {
     return verdict.get("commitTimestamp").textValue();
   }
 
+  /** Returns the rules as {@code GET /v1/rules} does. */
+  JsonNode setRules(String rules) {
+    ObjectNode reply = (ObjectNode) post("/v1/rules/set", "{'rules':[%s]}", rules);
+    assertThat(reply.remove("archived").booleanValue()).isTrue();
+    return reply;
+  }
+
   String fetchSequence(String target) {
     return post("/v1/sequence", "{'target':'%s'}", target).get("sequence").asText();
   }

@@ -60,7 +60,7 @@ class DelayedRequestTest extends OfficeTestBase {
     String rules = "{'rules':[{'path':'~/east','sealed':true}]}";
     Path file = Files.writeString(directory.resolve("rules.json"), admin.expand(rules));
     String body = recordLastRequest(directory, "rules", "set", file);
-    JsonNode later = admin.post("/v1/rules/set", "{'rules':[]}");
+    JsonNode later = admin.setRules("");
 
     admin.post("/v1/rules/set", "%s", body);
 

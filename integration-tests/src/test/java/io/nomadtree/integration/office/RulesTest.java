@@ -407,7 +407,7 @@ class RulesTest extends OfficeTestBase {
   }
 
   private JsonNode setRules(String rules) {
-    return admin.post("/v1/rules/set", "{'rules':[%s]}", rules);
+    return admin.setRules(rules);
   }
 
   private String readField(String field) {

@@ -70,6 +70,21 @@ public record ArchiveConfiguration(
     return store == null ? NONE : withFiles(store, keyFile);
   }
 
+  public ArchiveConfiguration withGate(GatePolicy gate) {
+    return new ArchiveConfiguration(
+        location,
+        s3Endpoint,
+        s3Region,
+        s3CredentialsFile,
+        keyFile,
+        baseInterval,
+        retention,
+        maxQueueMegabytes,
+        gate.isRequired(),
+        gate.holdsSyncs(),
+        gate.holdsFeed());
+  }
+
   ArchiveConfiguration resolvePaths(Path directory) {
     ObjectStoreLocation store = getStoreLocation();
     return store == null
