@@ -63,13 +63,17 @@ final class ManifestWriter {
         .thenAcceptAsync(this::acceptLast, leadership);
   }
 
-  /** Yields whether the header is unchanged, and nobody else has added a manifest or the seal. */
+  /** Yields whether the store still has the header, and so was neither emptied nor replaced. */
+  CompletableFuture<Boolean> checkHeader() {
+    return readHeader().thenApply(header::equals);
+  }
+
+  /** As {@link #checkHeader}, and whether nobody else has added a manifest or the seal. */
   CompletableFuture<Boolean> checkUnchanged() {
-    ArchiveHeader expected = header;
-    return readHeader()
+    return checkHeader()
         .thenCombine(
-            store.getObject(ArchiveNames.getManifestName(expected.getEpoch(), lastNumber + 1)),
-            (found, next) -> found.equals(expected) && next.isEmpty());
+            store.getObject(ArchiveNames.getManifestName(header.getEpoch(), lastNumber + 1)),
+            (isSame, next) -> isSame && next.isEmpty());
   }
 
   /** Yields false if the next number is taken. Then {@link #connect} has to follow. */

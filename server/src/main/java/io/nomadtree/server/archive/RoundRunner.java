@@ -189,15 +189,21 @@ final class RoundRunner {
             .setClusterId(manifests.getHeader().getClusterId())
             .setArchiveId(manifests.getHeader().getArchiveId())
             .build();
-    return router
-        .route(
+    CompletableFuture<Boolean> hasHeader = manifests.checkHeader();
+    CompletableFuture<List<ArchiveResponse>> fenced =
+        router.route(
             map ->
                 Futures.collect(
                     map.shards().stream()
                         .map(shard -> fenceShard(shard, fence, previous))
-                        .toList()))
+                        .toList()));
+    return CompletableFuture.allOf(hasHeader, fenced)
         .thenComposeAsync(
-            responses -> finishRound(fence.getTimestamp(), responses, previous), leadership);
+            _ ->
+                hasHeader.join()
+                    ? finishRound(fence.getTimestamp(), fenced.join(), previous)
+                    : CompletableFuture.completedFuture(false),
+            leadership);
   }
 
   /** The ranges of a round must be those of one map, so that they cover all keys. */

@@ -149,6 +149,8 @@ final class ArchiveFenceScriptTest extends ArchiveTestBase {
   /** As on other machines, where nothing remembers the later state. */
   private void startOn(List<MemoryStorageEngine> disks) {
     simulation.getNodes().forEach(SimulatedNode::cutPower);
+    // A message that is still in flight would reveal that state.
+    simulation.runFor(10_000);
     simulation.getNodes().forEach(node -> node.replaceDisk(disks.get(node.getNodeId() - 1)));
     restartNodes();
   }

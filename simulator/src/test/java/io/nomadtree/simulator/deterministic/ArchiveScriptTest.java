@@ -26,10 +26,12 @@ import org.junit.jupiter.api.Test;
 
 /** What reaches the archive, and when. */
 final class ArchiveScriptTest extends ArchiveTestBase {
-  private final List<SimulatedDevice> reps = Stream.generate(this::addDevice).limit(8).toList();
+  private final List<SimulatedDevice> reps =
+      Stream.generate(this::addDevice).limit(3 * SHARD_COUNT).toList();
 
   @Test
   void coversEachCommitWithinTwoSeconds() {
+    checker.awaitCaughtUp();
     for (SimulatedDevice rep : reps) {
       Verdict verdict = commit(rep);
       simulation.runUntil(
@@ -109,7 +111,7 @@ final class ArchiveScriptTest extends ArchiveTestBase {
     simulation.runFor(3000);
 
     assertThat(getLastManifest()).isEqualTo(manifest);
-    assertThat(checker.listArchivedVerdicts()).isNotEmpty().hasSizeLessThan(reps.size());
+    assertThat(checker.listArchivedVerdicts()).hasSize(reps.size() / SHARD_COUNT * 2);
 
     cluster.setArchive(SimulatedCluster.archiveTo(store));
     restartNodes();

@@ -1,5 +1,6 @@
 package io.nomadtree.simulator.deterministic;
 
+import io.nomadtree.client.store.DeviceState;
 import io.nomadtree.client.store.MemoryStore;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Placement;
@@ -37,11 +38,15 @@ abstract class ArchiveTestBase {
   final ArchiveChecker checker = new ArchiveChecker(simulation, cluster, store);
   private int nodeCount;
 
-  /** Each device's home is on a random shard. */
+  /** The homes of the devices are on the shards 1, 2 and 3 in turn. */
   final SimulatedDevice addDevice() {
+    int index = fleet.getDevices().size();
+    MemoryStore deviceStore = new MemoryStore();
+    long homeKey =
+        index % SHARD_COUNT * Long.divideUnsigned(-1, SHARD_COUNT) + ((index + 1L) << 32);
+    deviceStore.writeEntries(DeviceState.newBuilder().setHomeKey(homeKey).build(), List.of());
     SimulatedDevice device =
-        fleet.addDevice(
-            Principal.createAdministrator("rep-" + fleet.getDevices().size()), new MemoryStore());
+        fleet.addDevice(Principal.createAdministrator("rep-" + index), deviceStore);
     fleet.drain(List.of(device));
     return device;
   }

@@ -42,6 +42,7 @@ class DeterministicSimulationTest {
           "prunedReads",
           "revokedTransactions",
           "snapshotInstalls",
+          "archiveManifests",
           "splits",
           "movedShards",
           "deletedReplicas",
