@@ -437,6 +437,11 @@ final class Evaluation {
     Forwarding forwarding = Forwarding.follow(node);
     passedNodesByNamedId.put(node.getId(), forwarding.passedNodes());
     counterparts.addAll(forwarding.counterparts());
+    ModelNode reopenable = chain.isRecovered() ? forwarding.findMergedEnsuredNode() : null;
+    if (reopenable != null) {
+      noteUnavailable(node.getId());
+      throw abort(createEndedFailure(reopenable));
+    }
     ModelNode target = forwarding.target();
     if (target == null) {
       noteUnavailable(node.getId());

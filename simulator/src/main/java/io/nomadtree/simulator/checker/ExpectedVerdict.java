@@ -223,7 +223,19 @@ final class ExpectedVerdict {
           isResentRetry() && Replay.isDismissal(previous)
               ? createWaitingVerdict(List.of(previous))
               : createGuardVerdict(new CauseSearch.Conflict(List.of(previous)));
+    } else if (chain.getOperation().getResolve().getDismissed() && hasUnseenResentRetry(id)) {
+      addError(ErrorCode.BASE_LOST, /* isCertain= */ true);
     }
+  }
+
+  /** Returns whether another store's resent retry of a work has come to wait above the base. */
+  private boolean hasUnseenResentRetry(TransactionId firstAttempt) {
+    TransactionEntry waiting = RecoveryClassifier.findWaitingAttempt(history, firstAttempt);
+    return waiting != null
+        && !waiting.getId().equals(firstAttempt)
+        && Objects.requireNonNull(waiting.getRecovery()).isResend()
+        && waiting.getId().getHomeKey() != entry.getId().getHomeKey()
+        && waiting.getTimestamp() > chain.getBase();
   }
 
   /** Returns whether the next operation begins a retry that has itself committed before. */

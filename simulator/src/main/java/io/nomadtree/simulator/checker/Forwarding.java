@@ -1,5 +1,6 @@
 package io.nomadtree.simulator.checker;
 
+import io.nomadtree.protocol.OperationKind;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.LinkedHashSet;
@@ -76,6 +77,19 @@ record Forwarding(
       }
     }
     return isBelowSurvivorAt(base) ? first : null;
+  }
+
+  /** Returns a passed ensured node that a merge of an ensured node has ended, or null. */
+  @Nullable ModelNode findMergedEnsuredNode() {
+    for (ModelNode passed : passedNodes) {
+      Write ending = Objects.requireNonNull(passed.getPosition().ending()).write();
+      if (passed.isEnsured()
+          && ending.kind() == OperationKind.MERGE
+          && Identifiers.isEnsured(ending.nodeId())) {
+        return passed;
+      }
+    }
+    return null;
   }
 
   /** An ensured target that is no survivor counts as its parent. */

@@ -60,8 +60,10 @@ final class SuccessorSearch {
       case ADD ->
           Stream.concat(Stream.of(nodeId), passedIds)
               .forEach(id -> checkWrite(Fact.ofField(id, operation.getAdd().getField())));
-      case MOVE -> checkWrite(Fact.of(nodeId, Aspect.PARENT));
-      case RENAME -> checkWrite(Fact.of(nodeId, Aspect.NAME));
+      case MOVE, RENAME -> {
+        checkWrite(Fact.of(nodeId, operation.hasMove() ? Aspect.PARENT : Aspect.NAME));
+        addSuccessors(tree.listImplicitEnsures(nodeId).stream());
+      }
       case DELETE, MERGE -> {
         if (evaluation.getOutcome() != null && tree.getNode(nodeId).isLive()) {
           checkEnding(tree.getNode(nodeId));

@@ -3,16 +3,20 @@ package io.nomadtree.simulator.checker;
 import static io.nomadtree.protocol.ErrorCode.BASE_LOST;
 import static io.nomadtree.protocol.ErrorCode.FAILED_BEFORE_RESTORE;
 import static io.nomadtree.protocol.GuardFailure.BOUND_BROKEN;
+import static io.nomadtree.protocol.GuardFailure.NODE_ENDED;
 import static io.nomadtree.protocol.GuardFailure.NODE_MISSING;
 import static io.nomadtree.protocol.GuardFailure.VALUE_CHANGED;
 import static io.nomadtree.simulator.checker.Operations.add;
 import static io.nomadtree.simulator.checker.Operations.addFallback;
 import static io.nomadtree.simulator.checker.Operations.addWithin;
 import static io.nomadtree.simulator.checker.Operations.delete;
+import static io.nomadtree.simulator.checker.Operations.ensure;
 import static io.nomadtree.simulator.checker.Operations.insert;
+import static io.nomadtree.simulator.checker.Operations.merge;
 import static io.nomadtree.simulator.checker.Operations.rename;
 import static io.nomadtree.simulator.checker.Operations.set;
 import static io.nomadtree.simulator.checker.Scenario.ACME;
+import static io.nomadtree.simulator.checker.Scenario.ACME_ORDERS;
 import static io.nomadtree.simulator.checker.Scenario.BOLT;
 import static io.nomadtree.simulator.checker.Scenario.SETUP_TIMESTAMP;
 import static io.nomadtree.simulator.checker.Scenario.TERMS;
@@ -130,6 +134,25 @@ class ForgedClaimTest {
     scenario.restoreBackup(cut);
     rep.resend(edit).commit();
     scenario.assertViolates(Promise.SERIALIZABLE, "VALUE_CHANGED");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void resendIsNotForwardedByAMergeOfAnEnsuredNode(boolean isForwarded) {
+    office.commit(merge(ACME_ORDERS, BOLT));
+    long cut = scenario.getLastTimestamp();
+    office.commit(ensure(ACME, "orders"));
+    rep.advanceBase();
+    Upload sale = rep.commit(add(ACME_ORDERS, "count", 1));
+    scenario.restoreBackup(cut);
+
+    if (isForwarded) {
+      rep.resend(sale).addRedirect(0, ACME_ORDERS, BOLT).commit();
+    } else {
+      rep.resend(sale).reject(BASE_LOST, NODE_ENDED);
+    }
+
+    scenario.assertJudged(!isForwarded);
   }
 
   @Test

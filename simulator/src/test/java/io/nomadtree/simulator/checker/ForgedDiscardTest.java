@@ -171,7 +171,7 @@ class ForgedDiscardTest {
   }
 
   private void assertDelete(ByteString nodeId, boolean isForged) {
-    rep.commit(delete(nodeId));
+    rep.send(delete(nodeId)).addUnobservedIndex(0).commit();
     if (isForged) {
       scenario.assertViolates(Promise.SERIALIZABLE, "UNSEEN_CHANGE");
     } else {

@@ -62,6 +62,8 @@ class ForgedSuccessorTest {
         createCase("max, min", max(ACME, "stock", 12), min(ACME, "stock", 20)),
         createCase("move, move", move(ACME, WEST), move(ACME, WEST)),
         createCase("rename, rename", rename(ACME, "acme"), rename(ACME, "acme")),
+        createCase("rename, merge into it", rename(BOLT, "volt"), merge(TERMS, BOLT)),
+        createCase("move, merge into it", move(BOLT, WEST), merge(TERMS, BOLT)),
         createCase("delete, ensure", delete(ACME_ORDERS), ensure(ACME, "orders")),
         createCase("ensure, delete", ensure(ACME, "orders"), delete(ACME_ORDERS)),
         createCase("delete, removal of an absent field", delete(ACME), set(ACME_NOTE, "a", null)),

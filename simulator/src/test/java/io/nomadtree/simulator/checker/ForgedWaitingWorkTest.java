@@ -4,6 +4,7 @@ import static io.nomadtree.protocol.ErrorCode.AMENDMENT_REFUSED;
 import static io.nomadtree.protocol.ErrorCode.BASE_LOST;
 import static io.nomadtree.protocol.GuardFailure.ALREADY_RESOLVED;
 import static io.nomadtree.protocol.GuardFailure.NODE_MISSING;
+import static io.nomadtree.protocol.GuardFailure.VALUE_CHANGED;
 import static io.nomadtree.simulator.checker.Operations.add;
 import static io.nomadtree.simulator.checker.Operations.addFallback;
 import static io.nomadtree.simulator.checker.Operations.addWithin;
@@ -178,6 +179,27 @@ class ForgedWaitingWorkTest {
     scenario.assertJudged(variant.equals("waits"));
   }
 
+  @CartesianTest
+  void dismissalMustHaveSeenTheWaitingResendOfARetry(
+      @CartesianTest.Values(booleans = {false, true}) boolean hasSeenResend,
+      @CartesianTest.Values(booleans = {false, true}) boolean isCommitted) {
+    Upload retry = loseRetry();
+    clerk.commit(set(TERMS, "days", 90));
+    office.resend(retry).setOperationIndex(2).reject(BASE_LOST, VALUE_CHANGED);
+    if (hasSeenResend) {
+      clerk.advanceBase();
+    }
+
+    Upload dismissal = clerk.send(dismiss(refusal.transaction.getId()));
+    if (isCommitted) {
+      dismissal.commit();
+    } else {
+      dismissal.reject(BASE_LOST);
+    }
+
+    scenario.assertJudged(isCommitted == hasSeenResend);
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void undoneDismissalStopsNoRetryButASecondOneDoes(boolean isDismissedAgain) {
@@ -185,6 +207,7 @@ class ForgedWaitingWorkTest {
     clerk.commit(dismiss(refusal.transaction.getId()));
     Upload waiting = office.resend(retry).reject(BASE_LOST, ALREADY_RESOLVED);
     if (isDismissedAgain) {
+      clerk.advanceBase();
       clerk.commit(dismiss(refusal.transaction.getId()));
     }
 
