@@ -2,6 +2,7 @@ package io.nomadtree.simulator.deterministic;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.nomadtree.protocol.GuardFailure;
 import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.server.retention.RetentionPolicy;
 import java.time.Duration;
@@ -15,7 +16,7 @@ class BackupPinScriptTest extends ScriptedTestBase {
   }
 
   @Test
-  void commitsAResendWhoseBaseTheBackupHasPruned() {
+  void resendWaitsIfTheBackupHasPrunedTheBaseOfItsGrant() {
     restrictRepToWest();
     TransactionId edit = queue(tx -> tx.set(acme, "phone", "2"));
     // The rep's grant covers the account only at the base.
@@ -26,9 +27,9 @@ class BackupPinScriptTest extends ScriptedTestBase {
     assertCommitted(edit);
     assertThat(backup.horizon()).isGreaterThan(office.getDevice().findVerdict(move).getTimestamp());
 
-    restoreBackup(backup);
+    restoreAndSyncInOrder(backup, rep);
 
-    assertCommitted(edit);
+    assertWaits(edit, GuardFailure.GUARD_FAILURE_UNSPECIFIED);
   }
 
   private void advancePins() {

@@ -99,7 +99,7 @@ class DismissalScriptTest extends ScriptedTestBase {
     clerk.getDevice().subscribe("/");
     TransactionId refused =
         restoreWithWaitingRetry(warehouse, clerk, /* hasPendingDismissal= */ true);
-    List.of(office, clerk).forEach(this::sync);
+    List.of(office, clerk, office).forEach(this::sync);
     assertThat(listInbox()).hasSize(1);
 
     office.getDevice().dismiss(refused, listInbox());

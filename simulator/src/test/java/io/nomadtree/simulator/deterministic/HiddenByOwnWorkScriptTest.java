@@ -2,16 +2,13 @@ package io.nomadtree.simulator.deterministic;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.nomadtree.client.TransactionBuilder;
 import io.nomadtree.client.store.MemoryStore;
 import io.nomadtree.core.NodeId;
-import io.nomadtree.protocol.GuardFailure;
 import io.nomadtree.protocol.Subscription;
 import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.server.auth.Principal;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -52,58 +49,6 @@ class HiddenByOwnWorkScriptTest extends ScriptedTestBase {
     TransactionId hidingEdit = queueRefused(tx -> tx.set(acme, "stock", 5));
 
     assertDepends(queue(tx -> tx.set(acme, "stock", 0)), hidingEdit);
-  }
-
-  @Test
-  void pendingEditDoesNotOverwriteWhatWasAppliedToAnOwnResend() {
-    assertPendingEditIsRefusedAfterARestore(tx -> tx.max(acme, "stock", 9), 9);
-  }
-
-  @Test
-  void pendingEditDoesNotOverwriteWhatSupersededAnOwnResend() {
-    assertPendingEditIsRefusedAfterARestore(tx -> tx.set(acme, "stock", 10), 10);
-  }
-
-  /**
-   * The resend of {@code laterWrite} arrives first, and leaves the backup's stock of 10 as it is.
-   */
-  private void assertPendingEditIsRefusedAfterARestore(
-      Consumer<TransactionBuilder> laterWrite, int expectedStock) {
-    // This puts the backup above the rep's base, so that its view is not lost.
-    commit(office, tx -> tx.set(bolt, "phone", "1"));
-    BackupOperator.Backup backup = createBackup();
-    queue(tx -> tx.set(acme, "stock", 1));
-    SimulatedDevice copy = fleet.addClone(rep);
-    sync(copy);
-    sync(office);
-    commit(office, laterWrite);
-    TransactionId edit = queue(tx -> tx.set(acme, "stock", 0));
-
-    restoreBackup(backup);
-    syncInOrder(office, copy, rep);
-
-    assertThat(getVerdict(edit).getGuardFailure()).isEqualTo(GuardFailure.VALUE_CHANGED);
-    assertThat(getNumber("/west/acme", "stock")).isEqualTo(expectedStock);
-  }
-
-  @Test
-  void unobservedExpectChildrenFailsBehindASupersededMoveOfAChild() {
-    // This puts the backup above the rep's base, so that its view is not lost.
-    commit(office, tx -> tx.set(bolt, "phone", "1"));
-    BackupOperator.Backup backup = createBackup();
-    queue(tx -> tx.move(contact, bolt));
-    rep.removeUnsentObservations();
-    SimulatedDevice copy = fleet.addClone(rep);
-    sync(copy);
-    sync(office);
-    commit(office, tx -> tx.move(contact, acme));
-    TransactionId read = queue(tx -> tx.expectChildren(acme));
-    rep.removeUnsentObservations();
-
-    restoreBackup(backup);
-    syncInOrder(office, copy, rep);
-
-    assertThat(getVerdict(read).getGuardFailure()).isEqualTo(GuardFailure.CHILDREN_CHANGED);
   }
 
   @Test

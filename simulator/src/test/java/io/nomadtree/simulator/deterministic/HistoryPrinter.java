@@ -6,6 +6,7 @@ import com.google.protobuf.Message;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Operations;
 import io.nomadtree.core.TransactionIds;
+import io.nomadtree.protocol.Node;
 import io.nomadtree.protocol.Operation;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.TransactionId;
@@ -34,6 +35,22 @@ final class HistoryPrinter {
     HistoryPrinter printer = new HistoryPrinter();
     events.forEach(printer::appendEvent);
     return printer.text.toString();
+  }
+
+  /** Appends to the history the nodes that only one of two trees has. */
+  static String formatDifference(
+      List<HistoryEvent> events, List<Node> expected, List<Node> actual) {
+    HistoryPrinter printer = new HistoryPrinter();
+    events.forEach(printer::appendEvent);
+    printer.appendMissingNodes("expected", expected, actual);
+    printer.appendMissingNodes("actual", actual, expected);
+    return printer.text.toString();
+  }
+
+  private void appendMissingNodes(String label, List<Node> nodes, List<Node> otherNodes) {
+    nodes.stream()
+        .filter(node -> !otherNodes.contains(node))
+        .forEach(node -> text.append("%s %s%n".formatted(label, formatValue(node))));
   }
 
   private void appendEvent(HistoryEvent event) {

@@ -22,12 +22,12 @@ class RecoveredGrantScriptTest extends ScriptedTestBase {
   void resendKeepsTheGrantThatTheRestoredPinRecords() {
     restrictRepToWest();
     BackupOperator.Backup backup = createBackup();
-    TransactionId edit = commit(rep, tx -> tx.set(acme, "phone", "2"));
+    TransactionId sale = commit(rep, tx -> tx.insert(acme, "4711", Map.of()));
     assignTerritory("/east");
 
     restoreBackup(backup);
 
-    assertCommitted(edit);
+    assertCommitted(sale);
   }
 
   @Test

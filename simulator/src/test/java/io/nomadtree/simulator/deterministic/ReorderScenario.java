@@ -124,8 +124,12 @@ final class ReorderScenario {
         .anyMatch(commit -> commit.getNewFallbackIndexesCount() > 0)) {
       result.counts().put("seedsWithNewFallback", 1L);
     } else {
-      assertThat(readTree())
-          .as(() -> "silent difference\n" + HistoryPrinter.formatHistory(result.events()))
+      List<Node> tree = readTree();
+      assertThat(tree)
+          .withFailMessage(
+              () ->
+                  "silent difference\n"
+                      + HistoryPrinter.formatDifference(result.events(), expectedTree, tree))
           .containsExactlyInAnyOrderElementsOf(expectedTree);
       result.counts().put("seedsRebuilt", 1L);
     }

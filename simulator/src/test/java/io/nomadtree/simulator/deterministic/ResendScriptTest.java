@@ -18,6 +18,7 @@ import io.nomadtree.server.auth.Principal;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.cartesian.CartesianTest;
 
 /** Lost work returns in another order than it had committed, and commits without a person. */
 class ResendScriptTest extends ScriptedTestBase {
@@ -134,37 +135,39 @@ class ResendScriptTest extends ScriptedTestBase {
     assertThat(getNumber("/west/acme", "stock")).isEqualTo(20);
   }
 
-  @Test
-  void editOfAnUncarriedFieldCommitsAgain() {
-    rep.getDevice().subscribe("/east");
+  @CartesianTest
+  void workThatReliesOnHistoryWaitsOnlyIfItsViewIsLost(
+      @CartesianTest.Values(strings = {"uncarriedField", "uncarriedChild", "referencedNode"})
+          String kind,
+      @CartesianTest.Values(booleans = {false, true}) boolean isViewLost) {
+    rep.getDevice()
+        .subscribe(
+            List.of(
+                Subscription.newBuilder()
+                    .setPath("/")
+                    .setDepth(kind.equals("uncarriedField") ? 1 : 2)
+                    .build()));
+    share(tx -> tx.set(east, "partner", NodeReference.live(bolt)));
     BackupOperator.Backup backup = createBackup();
-    commit(rep, tx -> tx.add(bolt, "stock", 1));
-    TransactionId edit = commit(rep, tx -> tx.set(acme, "phone", "2"));
-    restoreBackup(backup);
+    if (isViewLost) {
+      commit(rep, tx -> tx.add(west, "visits", 1));
+    }
+    TransactionId id =
+        commit(
+            rep,
+            tx -> {
+              switch (kind) {
+                case "uncarriedField" -> tx.set(acme, "phone", "2");
+                case "uncarriedChild" -> tx.delete(acme);
+                default -> tx.delete(bolt);
+              }
+            });
 
-    assertCommitted(edit);
-  }
+    restoreAndSyncInOrder(backup, rep);
 
-  @Test
-  void referencedNodeIsMergedAgain() {
-    share(tx -> tx.set(east, "partner", NodeReference.live(acme)));
-    BackupOperator.Backup backup = createBackup();
-    commit(rep, tx -> order = tx.insert(acme, "4711", Map.of()));
-    TransactionId merge = commit(rep, tx -> tx.mergeWithChildren(acme, bolt));
-    restoreBackup(backup);
-
-    assertCommitted(merge);
-  }
-
-  @Test
-  void subtreeThatIsCarriedInPartIsDeletedAgain() {
-    rep.getDevice().subscribe(List.of(Subscription.newBuilder().setPath("/").setDepth(2).build()));
-    BackupOperator.Backup backup = createBackup();
-    commit(rep, tx -> tx.add(bolt, "stock", 1));
-    TransactionId delete = commit(rep, tx -> tx.delete(acme));
-    restoreBackup(backup);
-
-    assertCommitted(delete);
+    assertThat(listInbox())
+        .extracting(entry -> entry.getTransaction().getId())
+        .isEqualTo(isViewLost ? List.of(id) : List.of());
   }
 
   @Test
@@ -236,7 +239,8 @@ class ResendScriptTest extends ScriptedTestBase {
     sync(office);
     TransactionId edit = queue(tx -> tx.set(acme, "phone", "3"));
     upload(rep);
-    restoreBackup(backup);
+
+    restoreAndSyncInOrder(backup, office);
 
     assertCommitted(edit);
   }
@@ -262,15 +266,15 @@ class ResendScriptTest extends ScriptedTestBase {
   }
 
   @Test
-  void pendingOrderFollowsADownloadedMergeOfItsEnsuredParent() {
-    NodeId orders = shareEnsured(acme, "orders");
+  void pendingOrderFollowsAMergeOfItsLostAccount() {
     BackupOperator.Backup backup = createBackup();
-    share(tx -> tx.merge(orders, bolt));
-    queue(tx -> tx.insert(orders, "4711", Map.of()));
+    share(tx -> account = tx.insert(west, "dora", Map.of()));
+    queue(tx -> tx.insert(tx.ensure(account, "orders"), "4711", Map.of()));
+    commit(office, tx -> tx.mergeWithChildren(account, bolt));
 
-    restoreAndSyncInOrder(backup, office, rep);
+    restoreAndSyncInOrder(backup, rep, office);
 
-    assertThat(findId("/east/bolt/4711")).isNotNull();
+    assertThat(findId("/east/bolt/orders/4711")).isNotNull();
   }
 
   @Test
@@ -283,18 +287,6 @@ class ResendScriptTest extends ScriptedTestBase {
     restoreAndSyncInOrder(backup, rep);
 
     assertThat(findId("/west/acme/4711")).isNotNull();
-  }
-
-  @Test
-  void orderFollowsAMergeOfItsEnsuredParentAboveItsLostBase() {
-    BackupOperator.Backup backup = createBackup();
-    NodeId orders = shareEnsured(acme, "orders");
-    queue(tx -> tx.insert(orders, "4711", Map.of()));
-    commit(office, tx -> tx.merge(orders, bolt));
-
-    restoreAndSyncInOrder(backup, rep, office);
-
-    assertThat(findId("/east/bolt/4711")).isNotNull();
   }
 
   @Test

@@ -19,6 +19,7 @@ import io.nomadtree.server.simulation.FaultInjector;
 import io.nomadtree.server.simulation.Simulation;
 import io.nomadtree.simulator.checker.HistoryEvent;
 import io.nomadtree.simulator.checker.ReplicaDigest;
+import io.nomadtree.simulator.checker.SentTransaction;
 import io.nomadtree.simulator.checker.UploadEvent;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -205,7 +206,14 @@ final class RestoreScenario {
   /** Every transaction has one verdict, which its device knows, and every replica is the tree. */
   private void drainAndCheck(Set<TransactionId> failedIds) {
     fleet.drainAll();
-    List<Verdict> verdicts = backupOperator.listVerdicts(Long.MAX_VALUE);
+    Set<TransactionId> sentIds =
+        fleet.getEvents().stream()
+            .flatMap(event -> event.getUpload().getTransactionsList().stream())
+            .map(SentTransaction::getId)
+            .collect(Collectors.toSet());
+    List<Verdict> verdicts = new ArrayList<>(backupOperator.listVerdicts(Long.MAX_VALUE));
+    // The checker judges the server's own retries.
+    verdicts.removeIf(verdict -> verdict.hasClaim() && !sentIds.contains(verdict.getTransaction()));
     List<Verdict> known = listEntries().stream().map(OutboxEntry::verdict).toList();
     assertThat(known).doesNotHaveDuplicates();
     assertThat(verdicts).doesNotHaveDuplicates().containsAll(known);

@@ -27,7 +27,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The rules under concurrency, faults, splits and restores. */
 class RuleScriptTest extends ScriptedTestBase {
@@ -276,22 +275,6 @@ class RuleScriptTest extends ScriptedTestBase {
     commit(office, tx -> tx.delete(product));
 
     assertCommitted(order);
-  }
-
-  @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void copyRuleConfirmsNoGuessOfAPriceOutsideTheGrants() {
-    NodeId product = shareProduct("prices");
-    share(tx -> tx.set(product, "price", 7));
-    setRules(COPY_RULE);
-    rep = addDevice(new Principal("writer", false, List.of(), List.of("/west"), List.of()));
-    TransactionId wrongGuess = queuePricedLine(product, 6);
-    sync(rep);
-    TransactionId correctGuess = queuePricedLine(product, 7);
-    sync(rep);
-
-    assertThat(rep.getDevice().findVerdict(correctGuess).getStatus())
-        .isEqualTo(rep.getDevice().findVerdict(wrongGuess).getStatus());
   }
 
   @Test

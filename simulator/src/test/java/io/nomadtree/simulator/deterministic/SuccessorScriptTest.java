@@ -214,17 +214,18 @@ class SuccessorScriptTest extends ScriptedTestBase {
     shareEnsured(acme, "orders");
     share(tx -> tx.insert(bolt, "orders", Map.of()));
     BackupOperator.Backup backup = createBackup();
-    commit(rep, tx -> tx.rename(tx.resolve("/east/bolt/orders"), "archive"));
+    TransactionId rename = commit(rep, tx -> tx.rename(tx.resolve("/east/bolt/orders"), "archive"));
     sync(office);
-    commit(office, tx -> tx.mergeWithChildren(acme, bolt));
+    TransactionId merge = commit(office, tx -> tx.mergeWithChildren(acme, bolt));
 
     restoreAndSyncInOrder(backup, office, rep);
 
     assertThat(findId("/east/bolt/orders")).isNotNull();
+    assertWaitsFor(rename, merge);
   }
 
   @Test
-  void additionToAReopenedNodeDoesNotSilentlyFollowItsFormerMerge() {
+  void additionToAReopenedNodeDoesNotFollowItsFormerMerge() {
     NodeId orders = shareEnsured(acme, "orders");
     share(tx -> tx.merge(orders, bolt));
     BackupOperator.Backup backup = createBackup();
@@ -234,7 +235,8 @@ class SuccessorScriptTest extends ScriptedTestBase {
 
     restoreAndSyncInOrder(backup, office, rep);
 
-    assertThat(getNumber("/east/bolt", "stock") == 10 || !listInbox().isEmpty()).isTrue();
+    assertThat(getNumber("/east/bolt", "stock")).isEqualTo(10);
+    assertThat(getNumber("/west/acme/orders", "stock")).isEqualTo(1);
   }
 
   private List<Consumer<TransactionBuilder>> listWrites(Race race, NodeId orders) {
