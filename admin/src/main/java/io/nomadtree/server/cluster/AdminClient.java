@@ -8,6 +8,8 @@ import io.nomadtree.protocol.ChangeClusterResponse;
 import io.nomadtree.protocol.ClusterSettings;
 import io.nomadtree.protocol.DrainNodeRequest;
 import io.nomadtree.protocol.ErrorDetail;
+import io.nomadtree.protocol.FoundClusterRequest;
+import io.nomadtree.protocol.FoundClusterResponse;
 import io.nomadtree.protocol.SequenceRequest;
 import io.nomadtree.protocol.SequenceResponse;
 import io.nomadtree.protocol.SplitShardRequest;
@@ -15,6 +17,9 @@ import io.nomadtree.protocol.StatusRequest;
 import io.nomadtree.protocol.StatusResponse;
 import io.nomadtree.protocol.UpdateDeviceRequest;
 import io.nomadtree.protocol.UpdateDeviceResponse;
+import io.nomadtree.server.auth.ClusterKey;
+import io.nomadtree.server.proto.SalvageRequest;
+import io.nomadtree.server.proto.SalvageResponse;
 import io.nomadtree.server.runtime.Failures;
 import java.io.IOException;
 import java.io.InputStream;
@@ -76,7 +81,10 @@ public final class AdminClient {
   public ClusterStatus getStatusAfterLeaderChanges() throws IOException {
     ClusterStatus status = getClusterStatus();
     long deadlineNanos = System.nanoTime() + LEADER_CHANGE_TIMEOUT.toNanos();
-    while (status.hasAnswer() && !status.hasAllLeaders() && System.nanoTime() - deadlineNanos < 0) {
+    while (status.hasAnswer()
+        && !status.hasAllLeaders()
+        && !status.awaitsFounding()
+        && System.nanoTime() - deadlineNanos < 0) {
       Polling.sleep(STATUS_POLL_INTERVAL);
       status = getClusterStatus();
     }
@@ -197,6 +205,25 @@ public final class AdminClient {
   /** Opens a request with the token and the trusted certificates, for any route of a node. */
   public HttpURLConnection openConnection(String url, int readTimeoutMillis) throws IOException {
     return openConnection(url, endpoint.readToken(), readTimeoutMillis);
+  }
+
+  /** Has the node at {@code url} start the first replicas of a new cluster. */
+  public void foundCluster(String url, ClusterKey key) throws IOException {
+    var _ =
+        postRequest(
+            url + "/v1/cluster/found",
+            endpoint.readToken(),
+            FoundClusterRequest.newBuilder().setKeyProof(key.deriveProof()).build(),
+            FoundClusterResponse.parser());
+  }
+
+  public SalvageResponse runSalvageStep(String url, ClusterKey key, SalvageRequest.Builder request)
+      throws IOException {
+    return postRequest(
+        url + "/v1/salvage",
+        endpoint.readToken(),
+        request.setKeyProof(key.deriveProof()).build(),
+        SalvageResponse.parser());
   }
 
   /** Returns whether a node of this cluster answers at {@code url}. */

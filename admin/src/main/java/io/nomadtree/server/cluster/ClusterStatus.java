@@ -11,6 +11,7 @@ import io.nomadtree.protocol.StatusResponse;
 import io.nomadtree.server.node.ClusterLayout;
 import io.nomadtree.server.topology.ClusterMaps;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -32,6 +33,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param shards ordered by ID; empty if no node answered
  * @param metadata the metadata group, or null without a map
+ * @param timeTrackedSince the end of the last stop of all nodes in ISO 8601, or null if unknown
  * @param clusterMap the latest that a node has, or null if no node of this release answered
  */
 public record ClusterStatus(
@@ -39,6 +41,7 @@ public record ClusterStatus(
     List<Shard> shards,
     @Nullable Shard metadata,
     ArchiveSummary archive,
+    @Nullable String timeTrackedSince,
     @JsonIgnore @Nullable ClusterMap clusterMap) {
   /**
    * One URL.
@@ -114,6 +117,12 @@ public record ClusterStatus(
         IntStream.rangeClosed(1, shardCount).mapToObj(merge).toList(),
         map == null ? null : merge.apply(ClusterMaps.METADATA_GROUP_ID),
         ArchiveSummary.merge(responses),
+        responses.stream()
+            .map(StatusResponse::getTimeTrackedSinceMillis)
+            .filter(millis -> millis != 0)
+            .min(Long::compare)
+            .map(millis -> Instant.ofEpochMilli(millis).toString())
+            .orElse(null),
         map);
   }
 
@@ -194,6 +203,12 @@ public record ClusterStatus(
 
   public boolean hasAllLeaders() {
     return hasAnswer() && shards.stream().allMatch(shard -> shard.leaderNodeId != null);
+  }
+
+  /** Returns whether nodes answer, but none has a replica or has heard of a running cluster. */
+  public boolean awaitsFounding() {
+    return getMapVersion() == 0
+        && listGroups().stream().allMatch(shard -> shard.replicas.isEmpty());
   }
 
   public boolean awaitsRestore() {

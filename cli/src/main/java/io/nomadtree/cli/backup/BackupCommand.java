@@ -58,7 +58,14 @@ public final class BackupCommand implements Callable<Integer> {
           Awaiter.BLOCKING.await(
               new BackupWriter(client, cluster.getExecutor(), directory::appendPage)
                   .writeBackup(cluster::readCurrentTimestamp));
-      Manifest manifest = directory.writeManifest(snapshot, cluster.readDate(snapshot.timestamp()));
+      Manifest manifest =
+          directory.writeManifest(
+              Manifest.create(
+                  snapshot.timestamp(),
+                  cluster.readDate(snapshot.timestamp()),
+                  snapshot.horizon(),
+                  snapshot.epochs()),
+              /* tail= */ null);
       if (!isCopyOnly) {
         recordBackup(client, manifest);
       }

@@ -1,6 +1,6 @@
 package io.nomadtree.cli.backup;
 
-import io.nomadtree.core.Timestamps;
+import com.google.protobuf.ByteString;
 import io.nomadtree.server.backup.BackupClient;
 import io.nomadtree.server.backup.BackupWriter;
 import io.nomadtree.server.proto.BackupSection;
@@ -9,14 +9,15 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The directory that the pages of a {@link BackupWriter} go to. Each stream has its own files. */
 final class BackupDirectory implements AutoCloseable {
@@ -25,8 +26,42 @@ final class BackupDirectory implements AutoCloseable {
 
   private record StreamKey(BackupSection section, long firstKey) {}
 
+  /** Pages that go to one file after the other. For one thread at a time. */
+  final class PageStream {
+    private final String kind;
+    private PageFile.@Nullable Writer file;
+
+    private PageStream(String kind) {
+      this.kind = kind;
+    }
+
+    void appendPage(ByteString compressedPage) throws IOException {
+      if (file == null) {
+        file =
+            createFile(
+                String.format(Locale.ROOT, "%05d-%s.pages", fileCount.incrementAndGet(), kind));
+        openFiles.add(file);
+      }
+      if (file.appendPage(compressedPage) >= MAX_FILE_BYTES) {
+        finishFile();
+      }
+    }
+
+    /** Call it after the last page. */
+    void finishFile() throws IOException {
+      if (file != null) {
+        PageFile finished = file.finishFile();
+        filesByName.put(finished.name(), finished);
+        openFiles.remove(file);
+        file.close();
+        file = null;
+      }
+    }
+  }
+
   private final Path directory;
-  private final Map<StreamKey, PageFile.Writer> openFiles = new ConcurrentHashMap<>();
+  private final Map<StreamKey, PageStream> streams = new ConcurrentHashMap<>();
+  private final Set<PageFile.Writer> openFiles = ConcurrentHashMap.newKeySet();
   private final Map<String, PageFile> filesByName = new ConcurrentSkipListMap<>();
   private final AtomicInteger fileCount = new AtomicInteger();
 
@@ -43,54 +78,47 @@ final class BackupDirectory implements AutoCloseable {
   }
 
   void appendPage(BackupSection section, BackupClient.Reply reply) {
-    StreamKey key = new StreamKey(section, reply.range().firstKey());
+    PageStream stream =
+        streams.computeIfAbsent(
+            new StreamKey(section, reply.range().firstKey()),
+            _ -> openStream(section.name().toLowerCase(Locale.ROOT)));
     try {
-      PageFile.Writer file = openFiles.get(key);
-      if (file == null) {
-        file = new PageFile.Writer(directory, createFileName(section));
-        openFiles.put(key, file);
-      }
-      if (file.appendPage(reply.response().getPage()) >= MAX_FILE_BYTES
-          || reply.response().getNextPosition().isEmpty()) {
-        PageFile finished = file.finishFile();
-        filesByName.put(finished.name(), finished);
-        openFiles.remove(key);
-        file.close();
+      stream.appendPage(reply.response().getPage());
+      if (reply.response().getNextPosition().isEmpty()) {
+        stream.finishFile();
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }
 
-  /** Completes the backup, durably. {@code time} is the date of the snapshot. */
-  Manifest writeManifest(BackupWriter.Snapshot snapshot, Instant time) throws IOException {
-    Manifest manifest =
-        new Manifest(
-            Manifest.FORMAT_VERSION,
-            Timestamps.format(snapshot.timestamp()),
-            time.toString(),
-            Timestamps.format(snapshot.horizon()),
-            snapshot.epochs().getCurrent(),
-            snapshot.epochs().getState().getOriginsList().stream()
-                .map(Manifest.Origin::of)
-                .toList(),
-            List.copyOf(filesByName.values()));
+  PageStream openStream(String kind) {
+    return new PageStream(kind);
+  }
+
+  /** Returns a file that is not among those of the snapshot. */
+  PageFile.Writer createFile(String name) throws IOException {
+    return new PageFile.Writer(directory, name);
+  }
+
+  /** Adds the pages of a file of the backup in {@code sourceDirectory}, unless it is corrupt. */
+  void copyFile(PageFile source, Path sourceDirectory) throws IOException {
+    PageStream stream = openStream("base");
+    source.readPages(sourceDirectory, stream::appendPage);
+    stream.finishFile();
+  }
+
+  /** Completes the backup of the snapshot that {@code header} describes, durably. */
+  Manifest writeManifest(Manifest header, @Nullable PageFile tail) throws IOException {
+    Manifest manifest = header.withFiles(List.copyOf(filesByName.values()), tail);
     manifest.write(directory);
     return manifest;
   }
 
   @Override
   public void close() throws IOException {
-    for (PageFile.Writer file : openFiles.values()) {
+    for (PageFile.Writer file : openFiles) {
       file.close();
     }
-  }
-
-  private String createFileName(BackupSection section) {
-    return String.format(
-        Locale.ROOT,
-        "%05d-%s.pages",
-        fileCount.incrementAndGet(),
-        section.name().toLowerCase(Locale.ROOT));
   }
 }

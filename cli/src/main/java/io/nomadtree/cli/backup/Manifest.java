@@ -1,6 +1,7 @@
 package io.nomadtree.cli.backup;
 
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.nomadtree.core.Hashes;
 import io.nomadtree.core.Timestamps;
 import io.nomadtree.protocol.EpochOrigin;
@@ -8,6 +9,7 @@ import io.nomadtree.server.backup.BackupFormat;
 import io.nomadtree.server.proto.EpochState;
 import io.nomadtree.server.runtime.DurableFiles;
 import io.nomadtree.server.runtime.JsonFiles;
+import io.nomadtree.server.shard.Epochs;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -25,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  * @param time its date in ISO 8601. It is null up to version 2, which had no time corrections
  * @param horizon history at or below it can be missing
  * @param origins the restores that led to {@code epoch}, oldest first
+ * @param tail of a salvage: the later verdicts, one chunk on each page
  */
 @JsonIgnoreProperties("receiptSecret") // Only version 4 has it.
 record Manifest(
@@ -34,7 +37,8 @@ record Manifest(
     String horizon,
     int epoch,
     List<Origin> origins,
-    List<PageFile> files) {
+    List<PageFile> files,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable PageFile tail) {
   static final int FORMAT_VERSION = BackupFormat.VERSION;
 
   private static final String FILE_NAME = "manifest.json";
@@ -73,6 +77,24 @@ record Manifest(
   /** What the manifests of all format versions have in common. */
   @JsonIgnoreProperties(ignoreUnknown = true)
   record Version(int formatVersion) {}
+
+  /** Returns a manifest without files. {@code time} is the date of {@code timestamp}. */
+  static Manifest create(long timestamp, Instant time, long horizon, Epochs epochs) {
+    return new Manifest(
+        FORMAT_VERSION,
+        Timestamps.format(timestamp),
+        time.toString(),
+        Timestamps.format(horizon),
+        epochs.getCurrent(),
+        epochs.getState().getOriginsList().stream().map(Origin::of).toList(),
+        List.of(),
+        null);
+  }
+
+  Manifest withFiles(List<PageFile> newFiles, @Nullable PageFile newTail) {
+    return new Manifest(
+        FORMAT_VERSION, timestamp, time, horizon, epoch, origins, newFiles, newTail);
+  }
 
   /** Returns the manifest in {@code directory}, unless it is missing, corrupt or too new. */
   static Manifest read(Path directory) throws IOException {

@@ -17,7 +17,6 @@ import java.security.DigestInputStream;
 import java.security.DigestOutputStream;
 import java.security.MessageDigest;
 import java.util.HexFormat;
-import java.util.function.Consumer;
 
 /** One data file of a backup: compressed {@link BackupPage}s, each after its length as a varint. */
 record PageFile(String name, long byteCount, String sha256) {
@@ -66,7 +65,7 @@ record PageFile(String name, long byteCount, String sha256) {
    * Passes each compressed page to {@code consumer}, and then throws as {@link #verifyContent}
    * does.
    */
-  void readPages(Path directory, Consumer<ByteString> consumer) throws IOException {
+  void readPages(Path directory, PageConsumer consumer) throws IOException {
     readVerified(
         directory,
         input -> {
@@ -75,6 +74,10 @@ record PageFile(String name, long byteCount, String sha256) {
             consumer.accept(pages.readBytes());
           }
         });
+  }
+
+  interface PageConsumer {
+    void accept(ByteString compressedPage) throws IOException;
   }
 
   private interface StreamReader {

@@ -6,6 +6,7 @@ import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.core.Timestamps;
 import io.nomadtree.server.archive.ArchiveNames;
 import io.nomadtree.server.auth.ClusterKey;
+import io.nomadtree.server.backup.BackupFormat;
 import io.nomadtree.server.node.ArchiveConfiguration;
 import io.nomadtree.server.objectstore.ObjectStore;
 import io.nomadtree.server.objectstore.ObjectStoreLocation;
@@ -22,7 +23,9 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.DateTimeException;
 import java.time.Instant;
+import java.util.HashSet;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +49,7 @@ public final class RestoreCommand implements Callable<Integer> {
   @Mixin private ConnectionOptions connection;
   @Mixin private TransferOptions transfer;
   @Mixin private S3Options s3;
+  @Mixin private TailOptions tailOptions;
 
   @Parameters(
       paramLabel = "SOURCE",
@@ -93,13 +97,19 @@ public final class RestoreCommand implements Callable<Integer> {
 
   private void restoreArchive(ObjectStoreLocation location, int parallelism) throws IOException {
     Cut.Target target = parseTarget();
+    var _ = tailOptions.parseExcludedIds(); // A mistake must not seal the archive.
+    Set<String> warnings = new HashSet<>();
     try (ObjectStore store = location.openStore(readKey(), Runnable::run)) {
       ArchiveReader reader =
           new ArchiveReader(
               store,
               Awaiter.BLOCKING,
               parallelism,
-              warning -> spec.commandLine().getErr().println("warning: " + warning));
+              warning -> {
+                if (warnings.add(warning)) {
+                  spec.commandLine().getErr().println("warning: " + warning);
+                }
+              });
       if (isVerifyOnly) {
         printPlan(ArchiveRestore.verifyArchive(reader, target));
         return;
@@ -109,10 +119,20 @@ public final class RestoreCommand implements Callable<Integer> {
         ArchiveRestore restore = new ArchiveRestore(reader, loader, isTest);
         RestorePlan plan = restore.planRestore(target, new SecureRandom());
         printPlan(plan);
+        boolean replaysTail = at == null || tailOptions.isReplayRequested();
+        TailOptions.Tail tail =
+            replaysTail
+                ? consumer -> restore.readTail(plan).forEachRemaining(consumer)
+                : TailOptions.Tail.EMPTY;
+        long ceiling =
+            Math.max(plan.lostCeiling(), tailOptions.checkTail(tail, plan.cut().timestamp()));
         restore.loadCut(plan, ArchiveRestore.DEFAULT_PAGE_BYTES);
-        printEpoch(loader.finishRestore(plan.base().getHorizon(), plan.lostCeiling()));
+        printEpoch(tailOptions.finishRestore(loader, plan.base().getHorizon(), ceiling, tail));
         if (!plan.isLatest()) {
-          printLine("No device holds the rules, imports and JSON transactions since the cut.");
+          printLine(
+              replaysTail
+                  ? "The rules and feed acknowledgements are those of the cut."
+                  : "No device holds the rules, imports and JSON transactions since the cut.");
         }
       }
     }
@@ -125,6 +145,16 @@ public final class RestoreCommand implements Callable<Integer> {
       Manifest manifest = Manifest.read(directory);
       manifest.files().forEach(file -> tasks.addTask(() -> file.verifyContent(directory)));
       tasks.awaitTasks();
+      PageFile tailFile = manifest.tail();
+      TailOptions.Tail tail = TailOptions.Tail.EMPTY;
+      if (tailFile != null) {
+        tailFile.verifyContent(directory);
+        tail =
+            consumer ->
+                tailFile.readPages(
+                    directory, page -> consumer.accept(BackupFormat.decodeChunkPage(page)));
+      }
+      long ceiling = tailOptions.checkTail(tail, Timestamps.parse(manifest.timestamp()));
       printLine("Verified " + manifest.formatSummary());
       if (isVerifyOnly) {
         return;
@@ -139,11 +169,12 @@ public final class RestoreCommand implements Callable<Integer> {
         }
         tasks.awaitTasks();
         printEpoch(
-            loader.finishRestore(
-                Timestamps.parse(manifest.horizon()), Timestamps.parse(manifest.timestamp())));
+            tailOptions.finishRestore(loader, Timestamps.parse(manifest.horizon()), ceiling, tail));
         printLine(
-            "No device holds the revocations, token endings, rules, imports and JSON transactions"
-                + " since the backup. Repeat them.");
+            tailFile != null
+                ? "No device holds the imports and JSON transactions that the lost replicas had. Repeat them."
+                : "No device holds the revocations, token endings, rules, imports and JSON transactions"
+                    + " since the backup. Repeat them.");
       }
     }
   }

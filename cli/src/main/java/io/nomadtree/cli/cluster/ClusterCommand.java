@@ -1,5 +1,6 @@
 package io.nomadtree.cli.cluster;
 
+import io.nomadtree.cli.backup.SalvageCommand;
 import io.nomadtree.cli.office.TrafficCommand;
 import picocli.CommandLine.Command;
 
@@ -13,10 +14,12 @@ import picocli.CommandLine.Command;
       TrafficCommand.class,
       StopCommand.class,
       InitCommand.class,
+      FoundCommand.class,
       AddNodeCommand.class,
       DrainCommand.class,
       SplitCommand.class,
       ConfigureCommand.class,
       SetArchiveCommand.class,
+      SalvageCommand.class,
     })
 public final class ClusterCommand {}

@@ -99,6 +99,8 @@ final class InitCommand implements Callable<Integer> {
             layoutOptions.getOrigin().withArchive(archive.getStoreLocation()));
     PrintWriter output = spec.commandLine().getOut();
     layout.nodes().forEach(member -> printDeployment(output, created, member));
+    output.printf(
+        "Once all nodes run, run once: nomadtree cluster found --cluster %s%n", directory);
     output.printf("Keep %s private: its keys give full access to the cluster.%n", directory);
     return ExitCode.OK;
   }

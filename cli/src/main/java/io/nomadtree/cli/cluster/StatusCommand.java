@@ -49,8 +49,17 @@ final class StatusCommand implements Callable<Integer> {
       printNodes(output, status);
       printShards(output, status);
       printArchive(output, status.archive());
+      if (status.timeTrackedSince() != null) {
+        output.printf(
+            "Clock steps are tracked since %s, the end of the last full stop.%n",
+            status.timeTrackedSince());
+      }
     }
-    if (!status.checkHasAnswer().hasAllLeaders()) {
+    if (status.checkHasAnswer().awaitsFounding()) {
+      throw new IOException(
+          "the nodes that answer are empty; if the cluster is new, run 'nomadtree cluster found', and otherwise mount their volumes");
+    }
+    if (!status.hasAllLeaders()) {
       throw new IOException("a shard has no leader");
     }
     if (status.awaitsRestore()) {

@@ -17,12 +17,12 @@ import io.nomadtree.server.cluster.AdminClient;
 import io.nomadtree.server.cluster.ClusterDirectory;
 import io.nomadtree.server.cluster.ClusterEndpoint;
 import io.nomadtree.server.cluster.LocalCluster;
+import io.nomadtree.server.node.ClusterLayout;
 import io.nomadtree.server.node.NodeConfiguration;
 import io.nomadtree.server.node.NodeMain;
 import io.nomadtree.server.node.Ports;
 import io.nomadtree.server.runtime.DurableFiles;
 import io.nomadtree.server.storage.SharedMemoryMarker;
-import io.nomadtree.server.topology.Topology;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.DirectoryStream;
@@ -234,6 +234,46 @@ class ClusterCommandsTest {
   }
 
   @Test
+  void deployedNodesServeOnlyAfterTheFoundingCommand() throws Exception {
+    runOnCluster(
+            "init",
+            "--hosts=127.0.0.1,127.0.0.1",
+            "--replicas=2",
+            "--shards=1",
+            "--archive=none",
+            "--base-port=" + Ports.findFreeBasePort(2))
+        .assertSuccess();
+    List<Process> nodes = new ArrayList<>();
+    try {
+      nodes.add(startServer(1));
+      runOnCluster("found").assertFailure(1, "all nodes must answer");
+      nodes.add(startServer(2));
+      runOnCluster("status").assertFailure(1, "run 'nomadtree cluster found'");
+
+      assertThat(runOnCluster("found").assertSuccess()).contains("Founded");
+
+      assertThat(runOnCluster("status").assertSuccess()).contains("Clock steps are tracked since");
+      assertThat(runOnCluster("found").assertSuccess()).contains("already founded");
+    } finally {
+      for (Process node : nodes) {
+        node.destroyForcibly().waitFor();
+      }
+      ClusterLayout layout = ClusterDirectory.open(directory).readFirstConfiguration().cluster();
+      layout
+          .listNodeIds()
+          .forEach(nodeId -> SharedMemoryMarker.delete(layout.formatMarkerName(nodeId)));
+    }
+  }
+
+  /** Runs {@code nomadtree server}, and returns once it listens. */
+  private Process startServer(int nodeId) throws IOException {
+    Path file = ClusterDirectory.open(directory).getConfigurationFile(nodeId);
+    Process node = startProcess(List.of("server", "--config=" + file));
+    assertThat(node.inputReader().lines().anyMatch(line -> line.contains("listens on"))).isTrue();
+    return node;
+  }
+
+  @Test
   void removedFounderThatIsDeployedAgainStartsNoReplica() throws Exception {
     runOnCluster("start", "--nodes=1", "--shards=1", "--base-port=0").assertSuccess();
     runOnCluster("add-node").assertSuccess();
@@ -249,14 +289,10 @@ class ClusterCommandsTest {
         new AdminClient(
             new ClusterEndpoint(List.of(configuration.formatUrl()), endpoint.tokenFile(), null));
 
-    Process removed = startProcess(List.of("server", "--config=" + file));
+    Process removed = startServer(1);
     try {
-      assertThat(removed.inputReader().lines().anyMatch(line -> line.contains("listens on")))
-          .isTrue();
-      Thread.sleep(Topology.FOUNDING_DELAY_MILLIS + 2000);
 
-      assertThat(client.getClusterStatus().listGroups())
-          .allSatisfy(group -> assertThat(group.replicas()).isEmpty());
+      assertThat(client.getClusterStatus().awaitsFounding()).isTrue();
     } finally {
       removed.destroyForcibly().waitFor();
       SharedMemoryMarker.delete(configuration.cluster().formatMarkerName(1));

@@ -109,6 +109,22 @@ final class DiskFaultTest extends FaultTestBase {
     assertThat(office.readDecimal("/key-account", "orderCount")).isOne();
   }
 
+  @Test
+  void continuesAfterCleanRebootsWhileOneNodeIsDead() throws Exception {
+    DeviceLoad load = startLoad();
+    cluster.killNode(3);
+    load.awaitProgress();
+
+    for (int nodeId : List.of(2, 1)) {
+      cluster.stopNode(nodeId);
+      clearSharedMemory(nodeId);
+      cluster.startNode(nodeId);
+      load.awaitProgress();
+    }
+
+    cluster.startNode(3);
+  }
+
   /** Copies the directory after a graceful stop, which also writes the data files. */
   private Path copyDataDirectory() throws IOException {
     Path backup = directory.resolve("backup");

@@ -37,7 +37,7 @@ import org.jspecify.annotations.Nullable;
 final class Exchange {
   /** The routes with which an operator examines and repairs a cluster whose shards are down. */
   private static final Pattern DIAGNOSTIC_PATHS =
-      Pattern.compile("/metrics|/v1/(status|cluster/overview)");
+      Pattern.compile("/metrics|/v1/(status|salvage|cluster/(overview|found))");
 
   private static final String BEARER_PREFIX = "Bearer ";
   private static final int MAX_UNCOUNTED_REPLY_BYTES = 32 << 10;

@@ -1,5 +1,6 @@
 package io.nomadtree.server.auth;
 
+import com.google.protobuf.ByteString;
 import io.nomadtree.server.runtime.DurableFiles;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -49,6 +50,11 @@ public final class ClusterKey {
   /** Returns the HMAC-SHA256 of {@code message}, which has {@link #KEY_BYTES} bytes. */
   public byte[] computeMac(byte[] message) {
     return new Hmac(secret).createMac().doFinal(message);
+  }
+
+  /** Returns what a request presents to prove that its sender has this key. It reveals no other. */
+  public ByteString deriveProof() {
+    return ByteString.copyFrom(deriveKey("key proof").secret);
   }
 
   public byte[] toByteArray() {

@@ -9,9 +9,11 @@ import io.nomadtree.core.Limits;
 import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.core.codec.Chunks;
 import io.nomadtree.protocol.ErrorCode;
+import io.nomadtree.server.proto.BackupChunk;
 import io.nomadtree.server.proto.BackupEntry;
 import io.nomadtree.server.proto.BackupPage;
 import io.nomadtree.server.proto.BackupRecord;
+import io.nomadtree.server.proto.StoredChunk;
 import java.util.List;
 
 /**
@@ -60,6 +62,23 @@ public final class BackupFormat {
 
   public static ByteString encodePage(List<BackupRecord> records) {
     return Chunks.compress(BackupPage.newBuilder().addAllRecords(records).build().toByteArray());
+  }
+
+  /** Returns a page of a tail. */
+  public static ByteString encodeChunkPage(StoredChunk chunk) {
+    return encodePage(
+        List.of(
+            BackupRecord.newBuilder().setChunk(BackupChunk.newBuilder().setChunk(chunk)).build()));
+  }
+
+  /** Throws {@code MALFORMED} unless {@code compressedPage} is from {@link #encodeChunkPage}. */
+  public static StoredChunk decodeChunkPage(ByteString compressedPage) {
+    List<BackupRecord> records = decodePage(compressedPage).getRecordsList();
+    if (records.size() != 1
+        || records.getFirst().getChunk().getChunk().getTransactionsCount() == 0) {
+      throw new NomadtreeException(ErrorCode.MALFORMED, "a page of a tail must have one chunk");
+    }
+    return records.getFirst().getChunk().getChunk();
   }
 
   /** Returns a record without a placement key. It shares {@code key}. */

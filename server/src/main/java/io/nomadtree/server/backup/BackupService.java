@@ -83,6 +83,9 @@ public final class BackupService {
           ErrorCode.MALFORMED, "only a node may send update or base_directory");
     }
     ShardRouter router = services.router();
+    if (request.hasReplayPage()) {
+      return TailUpload.replayChunk(router, request);
+    }
     if (request.hasBeginBackup()) {
       return ensureIdempotencySecret(router, request.getBeginBackup())
           .thenCompose(_ -> loadReceiptSecret(router))
@@ -217,8 +220,10 @@ public final class BackupService {
               restorer.finishRestore(
                   request.getFinishRestore(),
                   request.getFirstTimestamp(),
-                  request.getLostCeiling()));
-      case ACTION_NOT_SET ->
+                  request.getLostCeiling(),
+                  request.getAwaitsTail()));
+      case OPEN -> acknowledge(restorer.openShard());
+      case REPLAY_PAGE, ACTION_NOT_SET ->
           throw new NomadtreeException(ErrorCode.MALFORMED, "the backup request has no action");
     };
   }

@@ -51,13 +51,18 @@ final class Restorer {
     this.isRestoreTarget = isRestoreTarget;
     state = leadership.getState();
     EpochState epochState = state.getEpochs().getState();
-    if (awaitsRestore() && !epochState.getIsRestoring()) {
+    if (isLoading() && !epochState.getIsRestoring()) {
       // Only the founding nodes have isRestoreTarget, and a node that joins later can come to lead.
       var _ = appendChange(epochState.toBuilder().setIsRestoring(true), ShardCounters.newBuilder());
     }
   }
 
   boolean awaitsRestore() {
+    return isLoading() || getEpochState().getAwaitsTail();
+  }
+
+  /** Returns whether the shard accepts the pages of a backup or a log. */
+  private boolean isLoading() {
     Epochs epochs = state.getEpochs();
     return epochs.getState().getIsRestoring() || (isRestoreTarget && !epochs.isRestored());
   }
@@ -78,13 +83,13 @@ final class Restorer {
             "the cluster already holds another backup, of timestamp "
                 + Timestamps.format(existing.getTimestamp()));
       }
-      if (awaitsRestore() && getEpochState().getRestoredBase() != proposed.getRestoredBase()) {
+      if (isLoading() && getEpochState().getRestoredBase() != proposed.getRestoredBase()) {
         throw createError(
             "the cluster holds a part of another base backup; restore into a new cluster");
       }
       return lastChange;
     }
-    if (!awaitsRestore() || hasData()) {
+    if (!isLoading() || hasData()) {
       throw createError("a restore needs a new cluster that was created with --for-restore");
     }
     return appendChange(
@@ -106,7 +111,7 @@ final class Restorer {
       return retryAfterChange(() -> replayPage(compressedPage, number, range));
     }
     checkBegun();
-    if (!awaitsRestore() || number <= getEpochState().getLastLogPage()) {
+    if (!isLoading() || number <= getEpochState().getLastLogPage()) {
       return CompletableFuture.completedFuture(null);
     }
     CompletableFuture<Void> result =
@@ -120,20 +125,39 @@ final class Restorer {
    * The new epoch continues at {@code firstTimestamp}. If that is 0, it continues at the current
    * time, and above {@code lostCeiling}.
    */
-  CompletableFuture<Void> finishRestore(long horizon, long firstTimestamp, long lostCeiling) {
+  CompletableFuture<Void> finishRestore(
+      long horizon, long firstTimestamp, long lostCeiling, boolean awaitsTail) {
     if (!lastChange.isDone()) {
-      return retryAfterChange(() -> finishRestore(horizon, firstTimestamp, lostCeiling));
+      return retryAfterChange(
+          () -> finishRestore(horizon, firstTimestamp, lostCeiling, awaitsTail));
     }
     checkBegun();
-    if (!awaitsRestore()) {
+    if (!isLoading()) {
       return lastChange;
     }
     long timestamp = firstTimestamp != 0 ? firstTimestamp : issueFirstTimestamp(lostCeiling);
     EpochState.Builder finished =
-        getEpochState().toBuilder().setIsRestoring(false).clearRestoredBase().clearLastLogPage();
+        getEpochState().toBuilder()
+            .setIsRestoring(false)
+            .setAwaitsTail(awaitsTail)
+            .clearRestoredBase()
+            .clearLastLogPage();
     finished.getOriginsBuilder(finished.getOriginsCount() - 1).setFirstTimestamp(timestamp);
     return appendChange(
         finished, ShardCounters.newBuilder().setHorizon(horizon).setClock(timestamp));
+  }
+
+  /** Lets the shard serve, once the tail has been replayed. */
+  CompletableFuture<Void> openShard() {
+    if (!lastChange.isDone()) {
+      return retryAfterChange(this::openShard);
+    }
+    if (isLoading()) {
+      throw createError("shard " + leadership.getShardId() + " has not loaded the cut");
+    }
+    return getEpochState().getAwaitsTail()
+        ? appendChange(getEpochState().toBuilder().setAwaitsTail(false), ShardCounters.newBuilder())
+        : lastChange;
   }
 
   /**
@@ -178,7 +202,7 @@ final class Restorer {
       return retryAfterChange(() -> appendPage(entry));
     }
     // A late or repeated page of the backup would undo the log's changes.
-    return awaitsRestore() && getEpochState().getLastLogPage() == 0
+    return isLoading() && getEpochState().getLastLogPage() == 0
         ? leadership.append(entry)
         : lastChange;
   }

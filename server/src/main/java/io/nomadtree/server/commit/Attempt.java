@@ -296,7 +296,7 @@ final class Attempt {
   private long[] issueTimestamps() {
     leadership.observe(getHighestBase());
     long[] timestamps = new long[upload.chunk().size()];
-    Arrays.setAll(timestamps, _ -> leadership.issueTimestamp());
+    Arrays.setAll(timestamps, _ -> leadership.issueVerdictTimestamp(key));
     return timestamps;
   }
 

@@ -115,7 +115,7 @@ final class DecisionEncoder {
   }
 
   private void addTransactions(List<Evaluator.Outcome> outcomes) {
-    StoredChunk.Builder chunk = StoredChunk.newBuilder();
+    StoredChunk.Builder chunk = StoredChunk.newBuilder().setGrants(context.request().getGrants());
     List<Transaction> transactions = new ArrayList<>(outcomes.size());
     ByteString grants = context.request().getGrants();
     int grantByteCount = 0;

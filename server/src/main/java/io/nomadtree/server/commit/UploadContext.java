@@ -66,7 +66,8 @@ record UploadContext(
         Grants.of(grants),
         grants,
         device,
-        state.isRevoked(request.getSubject()),
+        // The transactions of a tail were decided before any later revocation.
+        !request.getIsExactOrder() && state.isRevoked(request.getSubject()),
         state,
         new TransactionStore(state.getStore()),
         ancestors,

@@ -28,7 +28,7 @@ record Hello(int connectorNodeId, int acceptorNodeId, Channel channel, UUID nonc
   static final int PROOF_BYTES = ClusterKey.KEY_BYTES;
 
   /** "NMT" and the version of the peer protocol. */
-  private static final int MAGIC = 0x4e4d5405;
+  private static final int MAGIC = 0x4e4d5406;
 
   /** The author of a proof. It is part of the proof, so that a peer cannot reflect one. */
   enum Side {

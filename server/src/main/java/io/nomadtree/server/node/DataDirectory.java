@@ -22,7 +22,7 @@ final class DataDirectory implements AutoCloseable {
   /**
    * Each version adds records to the earlier ones, so an upgrade rewrites only the identity file.
    */
-  private static final int FORMAT_VERSION = 5;
+  private static final int FORMAT_VERSION = 6;
 
   private static final int OLDEST_FORMAT_VERSION = 1;
 

@@ -17,6 +17,7 @@ import io.nomadtree.server.live.WatchService;
 import io.nomadtree.server.network.TcpTransport;
 import io.nomadtree.server.objectstore.ObjectStore;
 import io.nomadtree.server.office.BackOffice;
+import io.nomadtree.server.recovery.SalvageService;
 import io.nomadtree.server.relay.RelayTransport;
 import io.nomadtree.server.replication.RaftReplication;
 import io.nomadtree.server.runtime.SystemEnvironment;
@@ -69,11 +70,11 @@ final class Node implements AutoCloseable {
       NodeConfiguration configuration,
       SystemEnvironment environment,
       Supplier<SyncMarker> openMarker,
-      long foundingDelayMillis)
+      boolean foundsCluster)
       throws IOException {
     Node node = new Node(configuration);
     try {
-      node.startComponents(environment, openMarker, foundingDelayMillis);
+      node.startComponents(environment, openMarker, foundsCluster);
       return node;
     } catch (IOException | RuntimeException e) {
       node.close();
@@ -99,7 +100,7 @@ final class Node implements AutoCloseable {
   }
 
   private void startComponents(
-      SystemEnvironment environment, Supplier<SyncMarker> openMarker, long foundingDelayMillis)
+      SystemEnvironment environment, Supplier<SyncMarker> openMarker, boolean foundsCluster)
       throws IOException {
     int nodeId = configuration.nodeId();
     ClusterLayout layout = configuration.cluster();
@@ -142,7 +143,7 @@ final class Node implements AutoCloseable {
             new NodeResources(
                 member.toNode(),
                 layout.createFoundingMap(),
-                foundingDelayMillis,
+                foundsCluster,
                 environment,
                 transport,
                 storage,
@@ -164,13 +165,16 @@ final class Node implements AutoCloseable {
     statusSource = service::describeNode;
     WatchService watches = new WatchService(service.getReadServices().router(), environment);
     ClusterMonitor monitor = new ClusterMonitor(service, environment, transport);
+    SalvageService salvage =
+        new SalvageService(nodeId, replication, service.getTopology(), environment.getBulkPool());
     ApiServer api =
         closeAtShutdown(
             new ApiServer(
                 service,
                 new Routes(
                     Stream.of(
-                            new OperatorEndpoints(service, replication).listEndpoints(),
+                            new OperatorEndpoints(service).listEndpoints(),
+                            new RepairEndpoints(salvage, key).listEndpoints(),
                             new ClusterEndpoints(service.getTopology()).listEndpoints(),
                             monitor.listEndpoints())
                         .flatMap(List::stream)

@@ -3,7 +3,6 @@ package io.nomadtree.server.node;
 import io.nomadtree.protocol.ReplicaStatus;
 import io.nomadtree.server.runtime.Failures;
 import io.nomadtree.server.runtime.SystemEnvironment;
-import io.nomadtree.server.topology.Topology;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
@@ -33,7 +32,7 @@ public final class NodeMain {
     Locale.setDefault(Locale.ROOT);
     try {
       // A local cluster never starts a removed node.
-      runNode(Path.of(arguments[0]), /* foundingDelayMillis= */ 0);
+      runNode(Path.of(arguments[0]), /* foundsCluster= */ true);
       System.exit(0);
     } catch (IOException | RuntimeException e) {
       System.err.println("nomadtree: " + Failures.describe(e));
@@ -43,10 +42,10 @@ public final class NodeMain {
 
   /** Starts the node and blocks. The node stops in a shutdown hook. */
   public static void runNode(Path configurationFile) throws IOException, InterruptedException {
-    runNode(configurationFile, Topology.FOUNDING_DELAY_MILLIS);
+    runNode(configurationFile, /* foundsCluster= */ false);
   }
 
-  private static void runNode(Path configurationFile, long foundingDelayMillis)
+  private static void runNode(Path configurationFile, boolean foundsCluster)
       throws IOException, InterruptedException {
     NodeConfiguration configuration = NodeConfiguration.read(configurationFile);
     Path logFile = configuration.logFile();
@@ -65,7 +64,7 @@ public final class NodeMain {
               configuration,
               environment,
               () -> new NodeMarker(configurationFile, configuration),
-              foundingDelayMillis);
+              foundsCluster);
     } catch (IOException | RuntimeException e) {
       if (logFile != null) {
         LOGGER.error("Cannot start", e);

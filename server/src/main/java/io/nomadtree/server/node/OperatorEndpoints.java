@@ -11,7 +11,6 @@ import io.nomadtree.protocol.WaitForArchiveResponse;
 import io.nomadtree.server.api.Endpoint;
 import io.nomadtree.server.auth.Principal;
 import io.nomadtree.server.proto.BackupRequest;
-import io.nomadtree.server.replication.RaftReplication;
 import io.nomadtree.server.rpc.ClientSequences;
 import io.nomadtree.server.rpc.ShardMap;
 import io.nomadtree.server.rpc.ShardRouter;
@@ -21,7 +20,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** The administrative requests that concern nodes and shards rather than the tree. */
-record OperatorEndpoints(NodeCore service, RaftReplication replication) {
+record OperatorEndpoints(NodeCore service) {
   List<Endpoint<?>> listEndpoints() {
     return List.of(
         new Endpoint<>("/v1/backup", BackupRequest.getDefaultInstance(), service::runBackupStep),

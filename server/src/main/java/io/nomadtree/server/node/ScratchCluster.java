@@ -101,7 +101,7 @@ final class ScratchCluster implements AutoCloseable {
               configuration,
               new SystemEnvironment(failureHandler),
               SharedMemoryMarker::createPrivate,
-              /* foundingDelayMillis= */ 0));
+              /* foundsCluster= */ true));
     }
   }
 

@@ -114,11 +114,10 @@ public final class RelayTransport implements Transport {
 
   /**
    * Clock readings go to every node in turn, and need only a majority. Their acks would be most of
-   * the packets of a quiet cluster. The target of a removal notice is normally gone, and needs no
-   * probes.
+   * the packets of a quiet cluster.
    */
   private static boolean isAcknowledged(Channel channel) {
-    return channel != Channel.CLOCK && channel != Channel.REMOVAL;
+    return channel != Channel.CLOCK;
   }
 
   private PeerRoute getRoute(int peerNodeId) {

@@ -2,6 +2,8 @@ package io.nomadtree.server.replication;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.nomadtree.core.NomadtreeException;
+import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.server.replication.proto.GroupPlacement;
 import io.nomadtree.server.replication.proto.RejoinResponse;
 import io.nomadtree.server.replication.proto.ReplicaMessage;
@@ -10,11 +12,13 @@ import io.nomadtree.server.runtime.Scheduler;
 import io.nomadtree.server.runtime.Transport;
 import io.nomadtree.server.storage.StorageEngine;
 import io.nomadtree.server.storage.SyncMarker;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -131,6 +135,36 @@ public final class RaftReplication implements Replication {
     if (!hasHadReplica) {
       new StateStoreFactory(engine, environment, groupId).copyStore(source);
     }
+  }
+
+  /**
+   * Takes all replicas out of their groups, also after a restart. They keep their data for {@link
+   * #inspectReplica}.
+   */
+  public synchronized CompletableFuture<Void> halt() {
+    CompletableFuture<Void> durable = new CompletableFuture<>();
+    boolean wasHalted = sharedLog.isHalted();
+    sharedLog.halt(() -> durable.complete(null));
+    if (!wasHalted) {
+      LOGGER.warn("Halting all replicas of this node for good");
+      replicasByGroupId.values().forEach(Replica::requestRestart);
+    }
+    return durable;
+  }
+
+  public List<Integer> listStartedGroupIds() {
+    return List.copyOf(replicasByGroupId.keySet());
+  }
+
+  /** Runs {@code reader} on the group's scheduler. */
+  public <T> CompletableFuture<T> inspectReplica(int groupId, Function<ReplicaView, T> reader) {
+    Replica replica = replicasByGroupId.get(groupId);
+    return replica != null
+        ? replica.inspect(reader)
+        : CompletableFuture.failedFuture(
+            new NomadtreeException(
+                ErrorCode.MALFORMED,
+                "node %d has no replica of shard %d".formatted(nodeId, groupId)));
   }
 
   @Override

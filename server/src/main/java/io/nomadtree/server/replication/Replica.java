@@ -1,6 +1,8 @@
 package io.nomadtree.server.replication;
 
 import com.google.protobuf.ByteString;
+import io.nomadtree.core.NomadtreeException;
+import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.server.replication.proto.Entry;
 import io.nomadtree.server.replication.proto.GroupPlacement;
 import io.nomadtree.server.replication.proto.IdleGroup;
@@ -13,6 +15,7 @@ import io.nomadtree.server.storage.StorageEngine;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,10 +40,12 @@ final class Replica implements ReplicatedLog {
   private final BackgroundQueue background;
   private final SnapshotReceiver snapshotReceiver;
 
-  /** Both are null while the replica changes its state store. */
+  /** Null while the replica changes its state store. */
   private @Nullable StateStore state;
 
+  /** Likewise, and also null once the node is halted. */
   private @Nullable ActiveReplica active;
+
   private volatile GroupPlacement placement;
   private boolean isStopping;
   private volatile boolean isTickPending;
@@ -164,6 +169,39 @@ final class Replica implements ReplicatedLog {
         });
   }
 
+  /** Runs {@code reader} on the scheduler, once the replica has a state store. */
+  <T> CompletableFuture<T> inspect(Function<ReplicaView, T> reader) {
+    CompletableFuture<ReplicaView> view = new CompletableFuture<>();
+    CompletableFuture<T> result = view.thenApply(reader);
+    scheduler.execute(() -> supplyView(view));
+    return result;
+  }
+
+  private void supplyView(CompletableFuture<ReplicaView> view) {
+    StateStore current = state;
+    if (isStopping) {
+      view.completeExceptionally(
+          new NomadtreeException(
+              ErrorCode.UNAVAILABLE,
+              "the replica of groupId=" + context.groupId() + " has stopped"));
+    } else if (current == null) {
+      scheduler.schedule(() -> supplyView(view), ACTIVATION_POLL_MILLIS);
+    } else {
+      view.complete(
+          new ReplicaView(
+              current.getStore(),
+              log.getTerm(),
+              current.getAppliedIndex(),
+              log.getLast(),
+              !log.isIncomplete() && !log.isRolledBack(),
+              /* isHalted= */ active == null,
+              () ->
+                  LongStream.rangeClosed(current.getAppliedIndex() + 1, log.getDurableIndex())
+                      .mapToObj(index -> log.readEntry(index).getPayload())
+                      .toList()));
+    }
+  }
+
   /** Completes when the replica no longer uses its stores. */
   CompletableFuture<Void> stop() {
     CompletableFuture<Void> stopped = new CompletableFuture<>();
@@ -201,7 +239,7 @@ final class Replica implements ReplicatedLog {
 
   private void deleteOnceActive(CompletableFuture<Void> deleted) {
     StateStore current = state;
-    if (current == null) {
+    if (current == null || log.isHalted()) {
       scheduler.schedule(() -> deleteOnceActive(deleted), ACTIVATION_POLL_MILLIS);
       return;
     }
@@ -299,6 +337,10 @@ final class Replica implements ReplicatedLog {
                           durableState,
                           stateMachine,
                           placement);
+                  if (log.isHalted()) {
+                    active.close();
+                    active = null;
+                  }
                   background.run(cleanUp);
                 }
               });
@@ -351,8 +393,7 @@ final class Replica implements ReplicatedLog {
     idlePeriod = active == null ? null : active.getIdlePeriod();
     status =
         active == null || state == null
-            ? new LogStatus(
-                0, log.getTerm(), 0, 0, isStopping ? "" : "the recovery of its store", null)
+            ? new LogStatus(0, log.getTerm(), 0, 0, describeInactivity(), null)
             : new LogStatus(
                 active.getLeaderNodeId(),
                 log.getTerm(),
@@ -360,6 +401,15 @@ final class Replica implements ReplicatedLog {
                 state.getAppliedIndex(),
                 active.describeWait(),
                 active.getCommittedConfiguration());
+  }
+
+  private String describeInactivity() {
+    if (isStopping) {
+      return "";
+    }
+    return log.isHalted()
+        ? "a restore into a new cluster, because 'cluster salvage' has halted this node for good"
+        : "the recovery of its store";
   }
 
   /** Follows every task with {@link ActiveReplica#advance}, so no part calls back into another. */

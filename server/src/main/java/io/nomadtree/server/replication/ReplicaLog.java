@@ -84,6 +84,10 @@ final class ReplicaLog {
     return sharedLog.getLatencyMeter();
   }
 
+  boolean isHalted() {
+    return sharedLog.isHalted();
+  }
+
   /** Reads an entry after the base and up to the durable index. */
   Entry readEntry(long index) {
     return sharedLog

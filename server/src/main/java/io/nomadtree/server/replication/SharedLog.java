@@ -60,6 +60,7 @@ final class SharedLog {
   private volatile long rollbackEpoch;
   private volatile boolean hasWrittenMarker;
   private volatile boolean isProvenOld;
+  private volatile boolean isHalted;
 
   /** The groups that are known to have been created after the last rollback. */
   private final Set<Integer> laterGroupIds = ConcurrentHashMap.newKeySet();
@@ -105,6 +106,7 @@ final class SharedLog {
     epoch = new AtomicLong(record.getEpoch() + (beginsEpoch ? 1 : 0));
     rollbackEpoch = isRolledBack ? epoch.get() : record.getRollbackEpoch();
     initialCommitCount = record.getCommitCount();
+    isHalted = record.getIsHalted();
     history =
         new DiskHistory(
             environment,
@@ -175,6 +177,16 @@ final class SharedLog {
       laterGroupIds.clear();
     }
     saveHistory();
+  }
+
+  boolean isHalted() {
+    return isHalted;
+  }
+
+  /** The running replicas must then be restarted. */
+  void halt(Runnable onDurable) {
+    isHalted = true;
+    write(OptionalInt.empty(), new WriteBatch(), onDurable);
   }
 
   DiskHistory getHistory() {
@@ -256,6 +268,7 @@ final class SharedLog {
             .setCommitCount(commitCount)
             .setEpoch(getEpoch())
             .setRollbackEpoch(rollbackEpoch)
+            .setIsHalted(isHalted)
             .build();
     batch.put(DISK_RECORD_KEY, record.toByteArray());
     history.takeUnsavedRecord().ifPresent(unsaved -> batch.put(HISTORY_KEY, unsaved.toByteArray()));

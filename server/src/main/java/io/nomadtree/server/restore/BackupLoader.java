@@ -43,6 +43,14 @@ public final class BackupLoader {
     this.awaiter = awaiter;
   }
 
+  public BackupClient getClient() {
+    return client;
+  }
+
+  public Awaiter getAwaiter() {
+    return awaiter;
+  }
+
   /** Epochs are random, so that two restores of one backup differ. */
   public static int createEpoch(RandomGenerator random) {
     return random.nextInt(2, Integer.MAX_VALUE);
@@ -106,11 +114,17 @@ public final class BackupLoader {
    * @param lostCeiling the highest timestamp that is known of the former cluster
    */
   public Epochs finishRestore(long horizon, long lostCeiling) {
+    return finishCut(horizon, lostCeiling, /* awaitsTail= */ false);
+  }
+
+  /** As {@link #finishRestore}. With {@code awaitsTail}, the shards serve only a tail's replay. */
+  public Epochs finishCut(long horizon, long lostCeiling, boolean awaitsTail) {
     BackupRequest.Builder finish =
         BackupRequest.newBuilder()
             .setEpoch(epoch)
             .setFinishRestore(horizon)
-            .setLostCeiling(lostCeiling);
+            .setLostCeiling(lostCeiling)
+            .setAwaitsTail(awaitsTail);
     Epochs finished =
         getEpochs(awaiter.await(client.callFirstShard(BackupClient.FIRST_KEY, finish)));
     awaiter.await(

@@ -21,8 +21,7 @@ public interface Transport {
     MONITORING,
     CLOCK,
     RELAY,
-    TOKEN_ENDINGS,
-    REMOVAL
+    TOKEN_ENDINGS
   }
 
   /** Called by the thread that reads all sockets, so it must not block. */

@@ -2,6 +2,7 @@ package io.nomadtree.server.shard;
 
 import com.google.protobuf.ByteString;
 import io.nomadtree.core.Timestamps;
+import io.nomadtree.server.proto.AttemptKey;
 import io.nomadtree.server.proto.ShardCounters;
 import io.nomadtree.server.proto.ShardEntry;
 import io.nomadtree.server.replication.ReplicatedLog;
@@ -10,6 +11,9 @@ import io.nomadtree.server.rpc.KeyRange;
 import io.nomadtree.server.runtime.Environment;
 import io.nomadtree.server.runtime.Scheduler;
 import io.nomadtree.server.time.ClusterTime;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
@@ -27,6 +31,12 @@ public final class Leadership implements Scheduler {
   private final Environment environment;
   private final ClusterTime time;
   private volatile KeyRange range;
+
+  /**
+   * The first timestamp of each attempt that has drawn some and is undecided, in ascending order.
+   */
+  private final SequencedMap<AttemptKey, Long> undecidedTimestamps = new LinkedHashMap<>();
+
   private long clock;
   private boolean isClosed;
   private CompletableFuture<Void> lastTimestampedAppend = CompletableFuture.completedFuture(null);
@@ -88,6 +98,35 @@ public final class Leadership implements Scheduler {
     return clock;
   }
 
+  /** As {@link #issueTimestamp}, for a verdict. It stays open until {@link #endAttempt}. */
+  public long issueVerdictTimestamp(AttemptKey attempt) {
+    long timestamp = issueTimestamp();
+    undecidedTimestamps.putIfAbsent(attempt, timestamp);
+    return timestamp;
+  }
+
+  /** The attempt is aborted, or its decision is in the log. */
+  void endAttempt(AttemptKey attempt) {
+    undecidedTimestamps.remove(attempt);
+  }
+
+  /**
+   * Returns a timestamp above which all verdicts lie that follow {@code entry} in the log. This
+   * leader issues only higher ones from now on, and its successors start above the logged counters.
+   */
+  private long closeTimestamp(ShardEntry.Builder entry) {
+    if (entry.hasDecision()) {
+      endAttempt(entry.getDecision().getAttempt());
+    }
+    ShardCounters applied = state.getCounters();
+    long loggedClock = Math.max(applied.getClock(), entry.getCounters().getClock());
+    observe(loggedClock);
+    long loggedCeiling = Math.max(applied.getCeiling(), entry.getCounters().getCeiling());
+    long closed = Math.min(clock, Math.max(loggedClock, loggedCeiling));
+    Map.Entry<AttemptKey, Long> oldest = undecidedTimestamps.firstEntry();
+    return oldest == null ? closed : Math.min(closed, oldest.getValue() - 1);
+  }
+
   /** Returns a timestamp that is at least that of each read that any term has served. */
   public long getLogicalClock() {
     return clock;
@@ -100,6 +139,10 @@ public final class Leadership implements Scheduler {
 
   /** Completes on the scheduler once the entry is applied. It fails only if the term has ended. */
   public CompletableFuture<Void> append(ShardEntry.Builder entry) {
+    if (entry.hasCounters()) {
+      long closed = closeTimestamp(entry);
+      entry.getCountersBuilder().setClosed(closed);
+    }
     if (!entry.hasDecision() && !entry.hasWrites()) {
       return append(entry.build().toByteString());
     }

@@ -159,6 +159,7 @@ public final class Participant {
 
   /** Releases the locks of an attempt that this leader coordinates. */
   public void releaseLocal(AttemptKey attempt) {
+    leadership.endAttempt(attempt);
     lockTable.cancelWaitersOf(attempt);
     LockHolder holder = lockTable.getHolder(attempt);
     if (holder != null) {

@@ -55,8 +55,7 @@ public final class ShardState {
     archiveQueue = new ArchiveQueue(store);
     rules = InstalledRules.load(store);
     epochs = Epochs.load(store);
-    ShardCounters stored = Messages.load(ShardCounters.parser(), store, ShardKeys.getCountersKey());
-    counters = stored == null ? ShardCounters.getDefaultInstance() : stored;
+    counters = Completeness.loadCounters(store);
     tree = new TreeStore(store, counters.getClock(), caches);
     Messages.forEach(
         PreparedRound.parser(), store, ShardKeys.getPreparedPrefix(), this::addPreparedRound);
@@ -102,15 +101,6 @@ public final class ShardState {
 
   public int getPreparedAttemptCount() {
     return preparedAttemptCount;
-  }
-
-  /**
-   * Returns a lower bound for the timestamps of the prepared attempts, or {@code Long.MAX_VALUE}.
-   */
-  public long getLowestPreparedToken() {
-    return preparedRounds.values().stream()
-        .mapToLong(rounds -> rounds.getFirst().getToken())
-        .reduce(Long.MAX_VALUE, Math::min);
   }
 
   public boolean isRevoked(String subject) {
@@ -257,6 +247,7 @@ public final class ShardState {
             .setClock(Math.max(counters.getClock(), minimum.getClock()))
             .setCeiling(Math.max(counters.getCeiling(), minimum.getCeiling()))
             .setHorizon(Math.max(counters.getHorizon(), minimum.getHorizon()))
+            .setClosed(Math.max(counters.getClosed(), minimum.getClosed()))
             .build();
     batch.put(ShardKeys.getCountersKey(), counters.toByteArray());
   }

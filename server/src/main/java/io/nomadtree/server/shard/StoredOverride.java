@@ -33,6 +33,15 @@ public final class StoredOverride {
     return !record.getIsRecovered() || term / TERMS_PER_OVERRIDE > record.getOverrideCount();
   }
 
+  /** Returns the timestamp above which an unfinished override can have lost commits. */
+  static long getCompleteThrough(KeyValueStore store, long term) {
+    if (!isUnfinished(store, term)) {
+      return Long.MAX_VALUE;
+    }
+    OverrideRecord record = loadRecord(store);
+    return record.getIsRecovered() ? 0 : record.getCompleteThrough();
+  }
+
   /** Logs each subtree that waited for a resend of its lost parent. Nothing attaches it now. */
   public static void logDetachedSubtrees(Leadership leadership) {
     Messages.forEach(

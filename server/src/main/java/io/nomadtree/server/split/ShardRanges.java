@@ -9,6 +9,7 @@ import io.nomadtree.server.storage.KeyValueStore;
 import io.nomadtree.server.storage.Messages;
 import io.nomadtree.server.tree.TreeKeys;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -18,11 +19,14 @@ public final class ShardRanges {
 
   /** Returns the range of a leader whose term begins with {@code store}. */
   public static KeyRange readRange(int shardId, KeyValueStore store, ShardRouter router) {
-    SplitRecord split = readSplit(shardId, store);
     // Without a split, every map gives the shard its founding range.
-    return split == null
-        ? router.getShardMap().getShard(shardId).range()
-        : getRange(shardId, split);
+    return findSplitRange(shardId, store)
+        .orElseGet(() -> router.getShardMap().getShard(shardId).range());
+  }
+
+  /** Returns the range after the last split that {@code store} has applied. */
+  public static Optional<KeyRange> findSplitRange(int shardId, KeyValueStore store) {
+    return Optional.ofNullable(readSplit(shardId, store)).map(split -> getRange(shardId, split));
   }
 
   /** After a forced rejoin by a release before 0.4.0, the record can be an ancestor's. */

@@ -310,7 +310,9 @@ public final class NodeCore implements NodeService {
     if (time.findConfirmedMillis().isPresent()) {
       status.setClockErrorMillis(time.getClockErrorMillis());
     }
-    status.setTimeCorrections(time.getTimeline().toMessage());
+    status
+        .setTimeCorrections(time.getTimeline().toMessage())
+        .setTimeTrackedSinceMillis(time.getTrackedSinceMillis());
     ClusterMap map = topology.getMap();
     return status.setMap(map).setShardCount(map.getShardsCount() - 1).build();
   }

@@ -10,6 +10,7 @@ import io.nomadtree.server.archive.ArchiveSettings;
 import io.nomadtree.server.archive.ShardArchiver;
 import io.nomadtree.server.backup.BackupService;
 import io.nomadtree.server.backup.BaseScheduler;
+import io.nomadtree.server.backup.TailUpload;
 import io.nomadtree.server.commit.AncestorCache;
 import io.nomadtree.server.commit.Coordinator;
 import io.nomadtree.server.commit.DecisionListeners;
@@ -229,7 +230,13 @@ final class ShardLeader {
     if (request.hasUpload()) {
       meter.recordUpload(request.getUpload().getHomeKey());
     }
+    boolean awaitsTail = leadership.getState().getEpochs().getState().getAwaitsTail();
+    if (request.getUpload().getIsExactOrder() && !awaitsTail) {
+      // It names any author, and passes guards.
+      throw new NomadtreeException(ErrorCode.MALFORMED, "the shard awaits no tail of a restore");
+    }
     if (backups.awaitsRestore()
+        && !(awaitsTail && TailUpload.isPartOfReplay(request))
         && !request.hasBackup()
         && !request.getInspection().hasTokenEndings()) {
       return CompletableFuture.failedFuture(

@@ -10,6 +10,7 @@ import io.nomadtree.server.runtime.Environment;
 import io.nomadtree.server.runtime.Scheduler;
 import io.nomadtree.server.runtime.Transport;
 import io.nomadtree.server.storage.Messages;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -111,7 +112,8 @@ public final class ClockExchange implements Transport.Receiver {
         ClockReply.newBuilder()
             .setRequest(request)
             .setWallClockMillis(environment.getWallClockMillis())
-            .setHighestTimestamp(time.getHighestTimestamp());
+            .setHighestTimestamp(time.getHighestTimestamp())
+            .setTimeTrackedSinceMillis(time.getTrackedSinceMillis());
     time.findConfirmedMillis().ifPresent(reply::setClusterTimeMillis);
     Timeline timeline = time.getTimeline();
     return timeline.getVersion() > request.getCorrectionsVersion()
@@ -127,6 +129,9 @@ public final class ClockExchange implements Transport.Receiver {
         replyMillis);
     if (reply.hasClusterTimeMillis()) {
       estimator.adoptOffset(reply.getClusterTimeMillis() - replyMillis);
+      if (time.getTrackedSinceMillis() == 0) {
+        time.setTrackedSinceMillis(reply.getTimeTrackedSinceMillis());
+      }
     }
     if (reply.hasCorrections() || !time.getEstimate().isConfirmed()) {
       updateEstimate();
@@ -164,6 +169,12 @@ public final class ClockExchange implements Transport.Receiver {
     time.setEstimate(
         estimator.update(
             readingsByNodeId.values(), members.size(), wallClockMillis - nowMillis, nowMillis));
+    if (time.getTrackedSinceMillis() == 0 && time.getEstimate().isConfirmed()) {
+      time.setTrackedSinceMillis(time.estimateUnixMillis());
+      LOGGER.info(
+          "No running node knew the time, which continues at {}; a step of the clocks while all nodes were stopped is not detected",
+          Instant.ofEpochMilli(time.getTrackedSinceMillis()));
+    }
   }
 
   private void logClockError() {

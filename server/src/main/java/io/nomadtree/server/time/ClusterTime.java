@@ -30,6 +30,7 @@ public final class ClusterTime {
   private volatile Timeline timeline = Timeline.UNCORRECTED;
   private volatile ClockEstimator.Estimate estimate = ClockEstimator.Estimate.UNKNOWN;
   private volatile @Nullable Step lastStep;
+  private volatile long trackedSinceMillis;
 
   /** Confined to the scheduler of the {@link ClockExchange}. */
   private @Nullable Confirmation lastConfirmation;
@@ -104,6 +105,18 @@ public final class ClusterTime {
     if (timestamp > highestTimestamp.get()) {
       highestTimestamp.accumulateAndGet(timestamp, Math::max);
     }
+  }
+
+  /**
+   * Returns the Unix time since which some node has always run and known the time, or 0 until this
+   * one knows it. A step of the clocks in the preceding stop cannot be told from downtime.
+   */
+  public long getTrackedSinceMillis() {
+    return trackedSinceMillis;
+  }
+
+  void setTrackedSinceMillis(long unixMillis) {
+    trackedSinceMillis = unixMillis;
   }
 
   long getHighestTimestamp() {

@@ -118,13 +118,6 @@ final class LocalReplicas {
     router.addReplica(groupId, replica);
   }
 
-  /** Keeps the data. No replica can be started afterwards. */
-  void stopAll() {
-    replicasByGroupId.keySet().forEach(router::removeReplica);
-    replicasByGroupId.clear();
-    var _ = node.replication().stop();
-  }
-
   private void delete(int groupId) {
     LOGGER.info("Group {}: deleting this node's replica", groupId);
     router.removeReplica(groupId);

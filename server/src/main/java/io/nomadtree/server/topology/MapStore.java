@@ -21,7 +21,7 @@ final class MapStore {
 
   private final KeyValueStore store;
   private ClusterMap map;
-  private boolean hasRemovalNotice;
+  private final boolean hasRemovalNotice;
 
   private MapStore(KeyValueStore store, ClusterMap foundingMap) {
     this.store = store;
@@ -54,23 +54,15 @@ final class MapStore {
   }
 
   void save(ClusterMap latest) {
-    writeRecord(MAP_KEY, latest.toByteArray());
+    WriteBatch batch = new WriteBatch();
+    batch.put(MAP_KEY, latest.toByteArray());
+    store.write(batch);
+    store.flush();
     map = latest;
   }
 
+  /** Returns whether a release before 0.4.0 has stopped a second cluster on this removed node. */
   boolean hasRemovalNotice() {
     return hasRemovalNotice;
-  }
-
-  void saveRemovalNotice() {
-    writeRecord(REMOVAL_NOTICE_KEY, new byte[0]);
-    hasRemovalNotice = true;
-  }
-
-  private void writeRecord(byte[] key, byte[] value) {
-    WriteBatch batch = new WriteBatch();
-    batch.put(key, value);
-    store.write(batch);
-    store.flush();
   }
 }

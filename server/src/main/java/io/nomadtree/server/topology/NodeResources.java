@@ -13,13 +13,13 @@ import java.util.function.Consumer;
  *
  * @param self this node's address and zone, as its configuration states them
  * @param foundingMap the map before the metadata group's first entry
- * @param foundingDelayMillis how long a founder with an empty disk waits for a removal notice
+ * @param foundsCluster whether an empty node calls {@link Topology#foundCluster} by itself
  * @param mapListener gets each map before any message goes to a node that it adds
  */
 public record NodeResources(
     ClusterNode self,
     ClusterMap foundingMap,
-    long foundingDelayMillis,
+    boolean foundsCluster,
     Environment environment,
     Transport transport,
     StorageEngine storage,

@@ -25,6 +25,8 @@ import io.nomadtree.server.storage.Messages;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One node's part in the cluster's membership. It keeps the latest committed map on its disk, runs
@@ -33,9 +35,7 @@ import java.util.function.Function;
  * scheduler; the public methods are thread-safe.
  */
 public final class Topology {
-  /** It covers a connection attempt that times out, and the next removal notices. */
-  public static final long FOUNDING_DELAY_MILLIS = 5000;
-
+  private static final Logger LOGGER = LoggerFactory.getLogger(Topology.class);
   static final long TICK_MILLIS = 250;
 
   static final long TICKS_PER_SECOND = 1000 / TICK_MILLIS;
@@ -47,11 +47,16 @@ public final class Topology {
   private final MapStore store;
   private final LoadMeter loadMeter;
   private final ShardRouter router;
-  private final FoundingGuard foundingGuard;
   private final CompletableFuture<LocalReplicas> replicas = new CompletableFuture<>();
   private volatile ClusterMap map;
   private volatile boolean isStopped;
   private long tickCount;
+
+  /**
+   * Whether the node may start the replicas of the founding map. An empty disk can also be that of
+   * a former founder, whose peers would then found a second cluster with it.
+   */
+  private boolean isFounded;
 
   /** The map with the addresses that nodes have reported since. */
   private ClusterMap announcedMap = ClusterMap.getDefaultInstance();
@@ -62,7 +67,12 @@ public final class Topology {
     scheduler = node.environment().createScheduler("topology");
     store = MapStore.open(node.storage(), node.foundingMap());
     map = store.getMap();
-    foundingGuard = new FoundingGuard(node, store);
+    isFounded = node.foundsCluster() || !node.replication().listStoredGroupIds().isEmpty();
+    if (store.hasRemovalNotice()) {
+      LOGGER.warn("The cluster has removed this node, which therefore serves no shard");
+    } else if (!isFounded && map.getVersion() == 0) {
+      LOGGER.info("Waiting for the cluster map, or for 'nomadtree cluster found'");
+    }
     loadMeter = new LoadMeter(node.environment());
     router =
         new ShardRouter(
@@ -94,6 +104,16 @@ public final class Topology {
     return groupId < latest.getShardsCount()
         ? ClusterMaps.toPlacement(latest, latest.getShards(groupId))
         : GroupPlacement.getDefaultInstance();
+  }
+
+  /** Starts the replicas of the founding map. It has no effect on a node that has a later one. */
+  public CompletableFuture<Void> foundCluster() {
+    return CompletableFuture.runAsync(
+        () -> {
+          isFounded = true;
+          reconcileReplicas(replicas.join());
+        },
+        this::execute);
   }
 
   /** Completes when no more replicas will be started or deleted. */
@@ -225,7 +245,10 @@ public final class Topology {
   }
 
   private void reconcileReplicas(LocalReplicas local) {
-    if (foundingGuard.allowsReplicas(map)) {
+    // The map of the real cluster only has a removed node delete its replicas.
+    if (store.hasRemovalNotice()
+        ? ClusterMaps.getNode(map, node.getId()).getState() == ClusterNode.State.REMOVED
+        : isFounded || map.getVersion() > 0) {
       local.reconcile(map);
     }
   }
@@ -233,12 +256,8 @@ public final class Topology {
   private void tick() {
     scheduler.schedule(() -> execute(this::tick), TICK_MILLIS);
     reconcileReplicas(replicas.join());
-    foundingGuard.applyNotice(map, replicas.join());
-    foundingGuard.countTick();
     if (tickCount % TICKS_PER_SECOND == 0) {
-      if (replicas.join().get(ClusterMaps.METADATA_GROUP_ID) != null) {
-        foundingGuard.sendNotices(map);
-      }
+
       loadMeter.update(replicas.join().getAll());
     }
     NodeReport report = createReport();

@@ -55,10 +55,10 @@ class DataDirectoryTest {
 
   @Test
   void rejectsLaterFormat() throws IOException {
-    Files.writeString(directory.resolve("identity.json"), "{\"formatVersion\":6,\"zone\":\"a\"}");
+    Files.writeString(directory.resolve("identity.json"), "{\"formatVersion\":7,\"zone\":\"a\"}");
 
     assertThatThrownBy(() -> openAndClose(layout, 1))
-        .hasMessageContainingAll("format version 6", "versions 1 to 5");
+        .hasMessageContainingAll("format version 7", "versions 1 to 6");
   }
 
   @Test
@@ -72,7 +72,7 @@ class DataDirectoryTest {
     assertThat(JsonFiles.read(file, DataDirectory.Identity.class).formatVersion()).isEqualTo(1);
     openAndClose(layout, 1);
     assertThat(JsonFiles.read(file, DataDirectory.Identity.class))
-        .isEqualTo(new DataDirectory.Identity(5, owner));
+        .isEqualTo(new DataDirectory.Identity(6, owner));
   }
 
   @Test

@@ -22,7 +22,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Replicas that return with an old, empty or corrupt disk. Node 1 leads first. */
 class RejoinTest {
@@ -322,43 +321,6 @@ class RejoinTest {
       node.cutPower();
       node.start();
     }
-  }
-
-  @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void keepsTheEntriesThatAStaleCopyLacksIfNoRunningPeerHasSeenALaterState() {
-    startCluster(3, TINY_OPTIONS);
-    simulation.getNode(3).kill();
-    SimulatedNode stale = simulation.getNode(2);
-    SyncMarker marker = stale.getProcess().getMarker();
-    MemoryStorageEngine copy = stale.copyDisk();
-    long token = marker.read();
-    cluster.commitEntries(5);
-    simulation.getNode(1).kill();
-
-    stale.replaceDisk(copy);
-    marker.write(token);
-    List.of(2, 3).forEach(nodeId -> simulation.getNode(nodeId).start());
-    simulation.runFor(OBSERVATION_MILLIS);
-    simulation.getNode(1).start();
-
-    assertAllHave(15);
-  }
-
-  @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void waitsWithTwoOldDisksAlthoughNoPeerHasSeenALaterState() {
-    startCluster(3, TINY_OPTIONS);
-    simulation.getNode(3).kill();
-    List<SimulatedNode> nodes = List.of(simulation.getNode(1), simulation.getNode(2));
-    List<MemoryStorageEngine> copies = nodes.stream().map(SimulatedNode::copyDisk).toList();
-    cluster.commitEntries(5);
-
-    nodes.forEach(node -> node.replaceDisk(copies.get(node.getNodeId() - 1)));
-    nodes.forEach(SimulatedNode::cutPower);
-    simulation.getNodes().forEach(SimulatedNode::start);
-
-    assertNoLeader(1, "the data of nodes [1, 2]");
   }
 
   @Test

@@ -3,10 +3,12 @@ package io.nomadtree.server.replication;
 import static io.nomadtree.server.replication.SimulatedCluster.TIMEOUT_MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.nomadtree.server.replication.proto.ReplicaMessage;
 import io.nomadtree.server.simulation.MemoryStorageEngine;
 import io.nomadtree.server.simulation.SimulatedNetwork;
 import io.nomadtree.server.simulation.SimulatedNode;
 import io.nomadtree.server.simulation.Simulation;
+import io.nomadtree.server.storage.Messages;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -101,8 +103,15 @@ class VoucherTest {
     if (reboots) {
       simulation.getNode(2).cutPower();
     }
+    // A stamp of the second run would prove the copy old by itself.
+    network.dropMessages(
+        (_, bytes) -> {
+          ReplicaMessage message = Messages.parse(ReplicaMessage.parser(), bytes);
+          return message.hasStampNotice() || message.getSenderStamp().getRunNumber() > 1;
+        });
     simulation.getNode(2).start();
     awaitRejoin(2);
+    network.dropMessages((_, _) -> false);
 
     commitWithoutNode1AndRollBack(copy);
   }

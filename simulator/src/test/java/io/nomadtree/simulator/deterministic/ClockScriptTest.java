@@ -2,6 +2,7 @@ package io.nomadtree.simulator.deterministic;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.within;
 
 import io.nomadtree.core.Timeline;
 import io.nomadtree.core.Timestamps;
@@ -27,7 +28,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Wrong wall clocks. Node {@code i} is the preferred leader of shard {@code i}. */
 class ClockScriptTest extends ScriptedTestBase {
@@ -250,16 +250,22 @@ class ClockScriptTest extends ScriptedTestBase {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void readsNoLaterValueIfTheClocksReturnWhileAllNodesAreStopped() {
-    Commit earlier = commitStock();
-    setClockOffsets(-DAY_MILLIS);
+  void reportsTheEndOfAFullStopButNotOfARollingRestart() {
+    long firstStartMillis = getTime(1).getTrackedSinceMillis();
+    for (SimulatedNode node : simulation.getNodes()) {
+      node.kill();
+      node.start();
+      simulation.runFor(5000);
+    }
+    assertThat(getTime(1).getTrackedSinceMillis()).isCloseTo(firstStartMillis, within(100L));
+
     simulation.getNodes().forEach(SimulatedNode::kill);
-    setClockOffsets(0);
+    simulation.runFor(60_000);
+    long restartMillis = getTrueMillis();
     simulation.getNodes().forEach(SimulatedNode::start);
     simulation.runFor(10_000);
 
-    assertThat(readAt(2, earlier.startMillis - 100).getTimestamp()).isLessThan(earlier.timestamp);
+    assertThat(getTime(1).getTrackedSinceMillis()).isCloseTo(restartMillis, within(1000L));
   }
 
   @Test

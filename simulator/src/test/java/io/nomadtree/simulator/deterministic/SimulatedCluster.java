@@ -13,6 +13,8 @@ import io.nomadtree.protocol.ReplicaStatus;
 import io.nomadtree.server.archive.ArchiveSettings;
 import io.nomadtree.server.auth.Principal;
 import io.nomadtree.server.proto.ClusterChange;
+import io.nomadtree.server.recovery.Salvage;
+import io.nomadtree.server.recovery.SalvageService;
 import io.nomadtree.server.relay.RelayTransport;
 import io.nomadtree.server.replication.RaftReplication;
 import io.nomadtree.server.replication.ReplicationOptions;
@@ -28,7 +30,6 @@ import io.nomadtree.server.sync.NodeCore;
 import io.nomadtree.server.sync.NodeSettings;
 import io.nomadtree.server.topology.ClusterMaps;
 import io.nomadtree.server.topology.NodeResources;
-import io.nomadtree.server.topology.Topology;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -64,6 +65,7 @@ final class SimulatedCluster {
   private final TrafficRecorder traffic = new TrafficRecorder();
   private final Map<Integer, Program> programsByNodeId = new TreeMap<>();
   private final byte[] clusterKey = new byte[32];
+  private boolean isFounded;
   private BiPredicate<Integer, ReplicaMessage> raftFilter = (_, _) -> true;
 
   SimulatedCluster(
@@ -114,6 +116,10 @@ final class SimulatedCluster {
     if (brokenNodeIds.contains(nodeId)) {
       return;
     }
+    // The operator repeats the founding until it has succeeded.
+    isFounded |=
+        programsByNodeId.values().stream()
+            .anyMatch(program -> program.core.getTopology().getMap().getVersion() > 0);
     Transport transport = traffic.wrap(nodeId, RelayTransport.start(nodeId, process, process));
     RaftReplication replication =
         new RaftReplication(
@@ -128,8 +134,7 @@ final class SimulatedCluster {
             new NodeResources(
                 describeNode(nodeId),
                 foundingMap,
-                // The first start does without the delay, as that of a local cluster does.
-                programsByNodeId.containsKey(nodeId) ? Topology.FOUNDING_DELAY_MILLIS : 0,
+                /* foundsCluster= */ !isFounded,
                 process,
                 transport,
                 process.getStorage(),
@@ -204,6 +209,24 @@ final class SimulatedCluster {
     public void setReceiver(Channel channel, Receiver receiver) {
       delegate.setReceiver(channel, receiver);
     }
+  }
+
+  /** Returns a salvage of the running nodes. */
+  Salvage createSalvage() {
+    return new Salvage(
+        (nodeId, request) -> {
+          Program program = programsByNodeId.get(nodeId);
+          SalvageService service =
+              new SalvageService(
+                  nodeId,
+                  program.replication,
+                  program.core.getTopology(),
+                  program.process.getBulkPool());
+          return simulation.await(service.handle(request.build()), 10_000);
+        },
+        programsByNodeId.keySet().stream()
+            .filter(nodeId -> programsByNodeId.get(nodeId).process.isAlive())
+            .toList());
   }
 
   /** Restarts all nodes with another cluster key. */

@@ -1,0 +1,83 @@
+package io.nomadtree.server.backup;
+
+import io.nomadtree.core.Claims;
+import io.nomadtree.protocol.Claim;
+import io.nomadtree.protocol.Transaction;
+import io.nomadtree.protocol.Verdict;
+import io.nomadtree.protocol.VerdictStatus;
+import io.nomadtree.server.proto.BackupRequest;
+import io.nomadtree.server.proto.BackupResponse;
+import io.nomadtree.server.proto.GrantSet;
+import io.nomadtree.server.proto.ShardRequest;
+import io.nomadtree.server.proto.StoredChunk;
+import io.nomadtree.server.proto.StoredTransaction;
+import io.nomadtree.server.proto.UploadRequest;
+import io.nomadtree.server.rpc.ShardRouter;
+import io.nomadtree.server.shard.TransactionStore;
+import java.util.concurrent.CompletableFuture;
+
+/** Uploads a chunk of a restore's tail as its author would resend it. */
+public final class TailUpload {
+  /** Stands in for the grants of a chunk that a release before 0.4.0 has stored. */
+  private static final GrantSet ALL_GRANTS = GrantSet.newBuilder().setAdministrator(true).build();
+
+  private TailUpload() {}
+
+  /** Returns whether {@code request} is such an upload, or one that its evaluation can send. */
+  public static boolean isPartOfReplay(ShardRequest request) {
+    return switch (request.getKindCase()) {
+      case UPLOAD -> request.getUpload().getIsExactOrder();
+      case PREPARE, FINISH, RESOLVE, HEADERS -> true;
+      default -> request.getInspection().hasSources();
+    };
+  }
+
+  static CompletableFuture<BackupResponse> replayChunk(ShardRouter router, BackupRequest request) {
+    UploadRequest.Builder upload =
+        createUpload(BackupFormat.decodeChunkPage(request.getReplayPage()))
+            .setEpoch(request.getEpoch())
+            .setKnownPast(request.getFirstTimestamp());
+    return router
+        .callOwner(upload.getHomeKey(), ShardRequest.newBuilder().setUpload(upload))
+        .thenApply(
+            response ->
+                BackupResponse.newBuilder()
+                    .setFormatVersion(BackupFormat.VERSION)
+                    .setLastKey(request.getLastKey())
+                    .addAllVerdicts(response.getUpload().getBatch().getVerdictsList())
+                    .build());
+  }
+
+  private static UploadRequest.Builder createUpload(StoredChunk chunk) {
+    UploadRequest.Builder upload =
+        UploadRequest.newBuilder()
+            .setIsExactOrder(true)
+            .setHomeKey(TransactionStore.getHomeKey(chunk))
+            .setSubject(chunk.getTransactions(0).getAuthor())
+            .setGrants(chunk.hasGrants() ? chunk.getGrants() : ALL_GRANTS.toByteString());
+    for (StoredTransaction stored : chunk.getTransactionsList()) {
+      Transaction transaction = TransactionStore.parseTransaction(stored);
+      Verdict verdict = stored.getVerdict();
+      long nonce = verdict.getTransaction().getNonce();
+      upload
+          .addTransactions(stored.getTransaction())
+          .setOperationCount(upload.getOperationCount() + transaction.getOperationsCount());
+      if (verdict.getStatus() == VerdictStatus.COMMITTED) {
+        // Also for work that was itself recovered: its first commit would order it before the rest.
+        upload.putClaims(
+            nonce,
+            Claim.newBuilder()
+                .setTimestamp(verdict.getTimestamp())
+                .addAllFallbackIndexes(verdict.getFallbackIndexesList())
+                .build());
+      } else {
+        upload.addFailedNonces(nonce);
+        Claim claim = Claims.findClaim(transaction, verdict);
+        if (claim != null) {
+          upload.putClaims(nonce, claim);
+        }
+      }
+    }
+    return upload;
+  }
+}

@@ -1,0 +1,277 @@
+package io.nomadtree.simulator.deterministic;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.nomadtree.client.store.MemoryStore;
+import io.nomadtree.client.view.TreeNode;
+import io.nomadtree.core.NodeId;
+import io.nomadtree.core.Placement;
+import io.nomadtree.protocol.FindTransactionsRequest;
+import io.nomadtree.protocol.SplitShardRequest;
+import io.nomadtree.protocol.TransactionId;
+import io.nomadtree.protocol.Verdict;
+import io.nomadtree.server.archive.ArchiveSettings;
+import io.nomadtree.server.auth.Principal;
+import io.nomadtree.server.proto.ClusterChange;
+import io.nomadtree.server.recovery.SalvagePlan;
+import io.nomadtree.server.restore.Cut;
+import io.nomadtree.server.retention.RetentionPolicy;
+import io.nomadtree.server.simulation.FaultInjector;
+import io.nomadtree.server.simulation.FaultInjector.Fault;
+import io.nomadtree.server.simulation.MemoryObjectStore;
+import io.nomadtree.server.simulation.Seeds;
+import io.nomadtree.server.simulation.Simulation;
+import io.nomadtree.server.sync.NodeCore;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Destroys a shard's majority under load, faults and splits, and restores the cluster from its
+ * archive or from a salvage. Each order writes three partitions, whose sums reveal a part of one.
+ */
+class LostMajorityScenarioTest {
+  private static final int PRODUCT_COUNT = 4;
+
+  @Test
+  void appliesEachOrderWholeAndOnce() {
+    Seeds.runEach(40, seed -> new Scenario(seed).run());
+  }
+
+  private static final class Scenario {
+    private final Random random;
+    private final boolean hasArchive;
+    private final List<SimulatedDevice> reps = new ArrayList<>();
+
+    /** Order N has the amount N, and is named so. */
+    private final List<TransactionId> orderIds = new ArrayList<>();
+
+    private final Map<TransactionId, SimulatedDevice> authorsById = new LinkedHashMap<>();
+    private final SimulatedFleet fleet;
+    private Simulation simulation;
+    private MemoryObjectStore store;
+    private SimulatedCluster cluster;
+
+    Scenario(long seed) {
+      simulation = new Simulation(seed);
+      random = new Random(simulation.getRandom().nextLong());
+      hasArchive = random.nextBoolean();
+      store = new MemoryObjectStore(simulation);
+      cluster = createCluster(/* isRestoreTarget= */ false);
+      fleet = new SimulatedFleet(simulation, cluster);
+    }
+
+    void run() {
+      populateTree();
+      for (int loss = random.nextInt(2); loss >= 0; loss--) {
+        runLoadWithFaults();
+        loseMajority();
+        List<TransactionId> survivorIds = restoreCluster();
+
+        assertThat(readWholeOrders()).containsAll(survivorIds);
+
+        fleet.drainAll();
+        assertThat(readWholeOrders()).containsExactlyInAnyOrderElementsOf(orderIds);
+        FindTransactionsRequest inbox =
+            FindTransactionsRequest.newBuilder().setUnresolvedOnly(true).build();
+        assertThat(
+                cluster
+                    .call((node, operator) -> node.findTransactions(operator, inbox))
+                    .getRecordsList())
+            .isEmpty();
+      }
+    }
+
+    private SimulatedCluster createCluster(boolean isRestoreTarget) {
+      return new SimulatedCluster(
+          simulation,
+          3 + random.nextInt(4),
+          2 + random.nextInt(5),
+          RetentionPolicy.DEFAULT,
+          isRestoreTarget,
+          hasArchive ? SimulatedCluster.archiveTo(store) : _ -> ArchiveSettings.UNCONFIGURED);
+    }
+
+    private void populateTree() {
+      addDevice()
+          .getDevice()
+          .transact(
+              tx -> {
+                tx.insert(NodeId.ROOT, "orders", Map.of(), Placement.SPREAD);
+                for (int product = 0; product < PRODUCT_COUNT; product++) {
+                  tx.insert(
+                      NodeId.ROOT,
+                      "p" + product,
+                      Map.of("sold", 0, "revenue", 0),
+                      Placement.SPREAD);
+                }
+              });
+      fleet.drainAll();
+      for (int index = 0; index < 6; index++) {
+        reps.add(addDevice());
+      }
+    }
+
+    private SimulatedDevice addDevice() {
+      SimulatedDevice device =
+          fleet.addDevice(
+              Principal.createAdministrator("rep-" + fleet.getDevices().size()), new MemoryStore());
+      device.getDevice().subscribe("/");
+      fleet.drain(List.of(device));
+      return device;
+    }
+
+    private void runLoadWithFaults() {
+      FaultInjector injector =
+          new FaultInjector(
+              simulation,
+              Set.of(Fault.KILL, Fault.PAUSE, Fault.ISOLATION, Fault.BAD_NETWORK, Fault.SLOW_DISK),
+              () -> false);
+      runLoad();
+      NodeCore node = cluster.findNode(cluster.getUrls().getFirst());
+      if (node != null && random.nextBoolean()) {
+        long splitKey = random.nextLong();
+        SplitShardRequest.Builder split =
+            SplitShardRequest.newBuilder()
+                .setShardId(node.getShardId(splitKey))
+                .setSplitKey(splitKey);
+        var _ =
+            node.getTopology()
+                .changeCluster(ClusterChange.newBuilder().setSplitShard(split).build());
+      }
+      runLoad();
+      injector.stop();
+    }
+
+    /** The survivor of the first shard can be behind the others. */
+    private void loseMajority() {
+      List<Integer> nodeIds =
+          new ArrayList<>(cluster.getMap().getShards(1 + random.nextInt(2)).getVoterNodeIdsList());
+      Collections.shuffle(nodeIds, random);
+      if (random.nextBoolean()) {
+        cluster.setRaftFilter((targetNodeId, _) -> targetNodeId != nodeIds.getLast());
+      }
+      runLoad();
+      nodeIds.subList(0, 2).forEach(cluster::breakNode);
+      cluster.setRaftFilter((_, _) -> true);
+      runLoad();
+    }
+
+    /** Returns the acknowledged orders that the cluster must have before any device returns. */
+    private List<TransactionId> restoreCluster() {
+      List<TransactionId> survivorIds = new ArrayList<>(listAcknowledged());
+      TailOperator.Salvaged salvaged = null;
+      if (hasArchive) {
+        simulation.runFor(10_000);
+        survivorIds.removeIf(id -> !hasLeader(id.getHomeKey()));
+      } else {
+        salvaged = TailOperator.salvageCluster(cluster, /* base= */ null);
+        for (SalvagePlan.Source source : salvaged.plan().sources()) {
+          survivorIds.removeIf(
+              id -> source.range().contains(id.getHomeKey()) && !source.hasMajority());
+        }
+      }
+      long nowMillis = simulation.getNode(findRunningNodeId()).getProcess().getWallClockMillis();
+      MemoryObjectStore archive = store;
+      simulation = new Simulation(random.nextLong());
+      store = new MemoryObjectStore(simulation);
+      store.getObjects().putAll(archive.getObjects());
+      cluster = createCluster(/* isRestoreTarget= */ true);
+      long offsetMillis = nowMillis - simulation.getNode(1).getProcess().getWallClockMillis();
+      simulation.getNodes().forEach(node -> node.setClockOffset(offsetMillis));
+      TailOperator operator = new TailOperator(simulation, cluster, store);
+      TailOperator.Salvaged source = salvaged;
+      fleet.restoreCluster(
+          () ->
+              source == null
+                  ? operator.restoreArchive(Cut.Target.LATEST, Set.of())
+                  : operator.restoreSalvage(source),
+          simulation,
+          cluster);
+      return survivorIds;
+    }
+
+    private List<TransactionId> listAcknowledged() {
+      return orderIds.stream()
+          .filter(
+              id -> {
+                Verdict verdict = authorsById.get(id).getDevice().findVerdict(id);
+                return verdict != null;
+              })
+          .toList();
+    }
+
+    private boolean hasLeader(long homeKey) {
+      int shardId =
+          cluster.findNode(cluster.getUrls().get(findRunningNodeId() - 1)).getShardId(homeKey);
+      return cluster.getReplicas().stream()
+          .anyMatch(replica -> replica.getShardId() == shardId && replica.getServing());
+    }
+
+    private int findRunningNodeId() {
+      return simulation.getNodes().stream()
+          .filter(node -> node.isRunning())
+          .findFirst()
+          .orElseThrow()
+          .getNodeId();
+    }
+
+    private void runLoad() {
+      for (int step = random.nextInt(30); step > 0; step--) {
+        SimulatedDevice rep = reps.get(random.nextInt(reps.size()));
+        for (int count = 1 + random.nextInt(3); count > 0; count--) {
+          queueOrder(rep);
+        }
+        if (!rep.isSyncing()) {
+          rep.startSync(0);
+        }
+        simulation.runFor(random.nextInt(1 << random.nextInt(1, 10)));
+      }
+    }
+
+    private void queueOrder(SimulatedDevice rep) {
+      int amount = orderIds.size();
+      TransactionId id =
+          rep.getDevice()
+              .transact(
+                  tx -> {
+                    tx.insert(tx.resolve("/orders"), "" + amount, Map.of(), Placement.SPREAD);
+                    tx.add(tx.resolve("/p" + random.nextInt(PRODUCT_COUNT)), "sold", 1);
+                    tx.add(tx.resolve("/p" + random.nextInt(PRODUCT_COUNT)), "revenue", amount);
+                  })
+              .id();
+      orderIds.add(id);
+      authorsById.put(id, rep);
+    }
+
+    /** Returns the orders that a new device sees, and requires exactly their effects. */
+    private List<TransactionId> readWholeOrders() {
+      return addDevice()
+          .getDevice()
+          .read(
+              view -> {
+                List<Integer> amounts =
+                    view.getChildren(view.getNode("/orders").id()).stream()
+                        .map(order -> Integer.valueOf(order.name()))
+                        .toList();
+                List<TreeNode> products =
+                    view.getChildren(NodeId.ROOT).stream()
+                        .filter(node -> node.name().startsWith("p"))
+                        .toList();
+                assertThat(sumField(products, "sold")).isEqualTo(amounts.size());
+                assertThat(sumField(products, "revenue"))
+                    .isEqualTo(amounts.stream().mapToInt(Integer::intValue).sum());
+                return amounts.stream().map(orderIds::get).toList();
+              });
+    }
+
+    private static int sumField(List<TreeNode> nodes, String field) {
+      return nodes.stream().mapToInt(node -> node.getDecimal(field).intValueExact()).sum();
+    }
+  }
+}

@@ -1,0 +1,336 @@
+package io.nomadtree.simulator.deterministic;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.nomadtree.client.Bounds;
+import io.nomadtree.client.Fallback;
+import io.nomadtree.client.TransactionBuilder;
+import io.nomadtree.core.NodeId;
+import io.nomadtree.protocol.ErrorCode;
+import io.nomadtree.protocol.FindTransactionsRequest;
+import io.nomadtree.protocol.Insert;
+import io.nomadtree.protocol.Operation;
+import io.nomadtree.protocol.ReadRequest;
+import io.nomadtree.protocol.ReplicaStatus;
+import io.nomadtree.protocol.SplitShardRequest;
+import io.nomadtree.protocol.TransactionId;
+import io.nomadtree.protocol.UpdateDeviceRequest;
+import io.nomadtree.server.proto.ClusterChange;
+import io.nomadtree.server.recovery.SalvagePlan;
+import io.nomadtree.server.recovery.TailReplayer;
+import io.nomadtree.server.recovery.TailReplayer.Outcome;
+import io.nomadtree.server.simulation.MemoryObjectStore;
+import io.nomadtree.server.simulation.SimulatedNode;
+import io.nomadtree.server.simulation.Simulation;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Only node 1 survives, and its replica of shard 2 is behind those of the shards 1 and 3. The node
+ * /lost is on shard 2, and /kept on shard 3.
+ */
+class SalvageScriptTest extends ScriptedTestBase {
+  private static final int LOST_SHARD_ID = 2;
+
+  private NodeId lost;
+  private NodeId kept;
+  private SimulatedDevice lostHome;
+  private SimulatedDevice keptHome;
+  private TailOperator operator;
+
+  @BeforeEach
+  void addNodesAndDevices() {
+    lost = insertNamed(office, LOST_SHARD_ID, NodeId.ROOT, "lost");
+    kept = insertNamed(office, 3, NodeId.ROOT, "kept");
+    commit(office, tx -> List.of(lost, kept).forEach(node -> tx.set(node, "stock", 10)));
+    lostHome = addSeller(LOST_SHARD_ID);
+    keptHome = addSeller(3);
+  }
+
+  /** The checker does not model a tail, so each test asserts its results. */
+  @AfterEach
+  @Override
+  void checkHistory() {}
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void appliesAnOrderOnAllShardsOrOnNone(boolean isHomeLost) {
+    stopReplication();
+    commit(isHomeLost ? lostHome : keptHome, this::debitBoth);
+
+    restore(salvage());
+
+    assertStocks(isHomeLost ? 10 : 9);
+    fleet.drainAll();
+    assertStocks(9);
+    assertInboxIsEmpty();
+  }
+
+  @Test
+  void reportsTheKeysWithoutAMajority() throws IOException {
+    stopReplication();
+    TransactionId id = commit(lostHome, this::debitBoth);
+    assertThat(cluster.createSalvage().previewPlan().sources())
+        .allMatch(SalvagePlan.Source::hasMajority);
+
+    SalvagePlan plan = salvage().plan();
+
+    assertThat(plan.sources()).hasSize(3).noneMatch(SalvagePlan.Source::hasMajority);
+    assertThat(plan.getCut()).isLessThan(lostHome.getDevice().findVerdict(id).getTimestamp());
+  }
+
+  /** The leader acknowledges the commit, and is lost before its followers learn of that. */
+  @Test
+  void keepsADecisionThatIsOnlyInTheEndOfTheSurvivingLog() {
+    simulation.runFor(1000);
+    long commitIndex = getSurvivor().getCommitIndex();
+    cluster.setRaftFilter(
+        (targetNodeId, message) ->
+            message.getGroupId() != LOST_SHARD_ID
+                || targetNodeId == 2
+                || (targetNodeId == 1 && message.getAppend().getCommitIndex() <= commitIndex));
+    lostHome.getDevice().transact(this::debitBoth);
+    upload(lostHome);
+    assertThat(getSurvivor().getAppliedIndex()).isEqualTo(commitIndex);
+
+    restore(salvage());
+
+    assertStocks(9);
+  }
+
+  @Test
+  void commitsASubtreeOnceItsLostParentIsResent() {
+    stopReplication();
+    NodeId parent = insertNamed(lostHome, LOST_SHARD_ID, lost, "account");
+    sync(keptHome);
+    TransactionId id = commit(keptHome, tx -> tx.insert(parent, "order", Map.of()));
+
+    restore(salvage());
+
+    assertThat(operator.getOutcomes()).containsEntry(id, Outcome.WAITING);
+    fleet.drainAll();
+    assertThat(findId("/lost/account/order")).isNotNull();
+    assertInboxIsEmpty();
+  }
+
+  @Test
+  void reportsAFallbackThatALostRestockCauses() {
+    stopReplication();
+    commit(lostHome, tx -> tx.add(kept, "stock", 5));
+    sync(keptHome);
+    TransactionId id =
+        commit(
+            keptHome,
+            tx -> {
+              NodeId line = tx.insert(kept, "line", Map.of());
+              tx.add(kept, "stock", -12, Bounds.atLeast(0), Fallback.set(line, "backorder", true));
+            });
+
+    restore(salvage());
+
+    assertThat(operator.getOutcomes()).containsEntry(id, Outcome.NEW_FALLBACK);
+  }
+
+  @Test
+  void setsAValueWhoseObservedOneIsLost() {
+    stopReplication();
+    commit(lostHome, tx -> tx.add(kept, "stock", -1));
+    sync(keptHome);
+    commit(keptHome, tx -> tx.set(kept, "stock", 40));
+
+    restore(salvage());
+
+    sync(rep);
+    assertThat(getNumber("/kept", "stock")).isEqualTo(40);
+  }
+
+  @Test
+  void keepsARefusalFailedAlthoughItsCauseIsLost() {
+    stopReplication();
+    commit(lostHome, tx -> tx.set(kept, "stock", 1));
+    TransactionId id = keptHome.getDevice().transact(tx -> tx.set(kept, "stock", 2)).id();
+    sync(keptHome);
+
+    restore(salvage());
+
+    assertThat(operator.getOutcomes()).containsEntry(id, Outcome.FAILED);
+    assertThat(listInbox())
+        .singleElement()
+        .returns(ErrorCode.FAILED_BEFORE_RESTORE, entry -> entry.getVerdict().getError().getCode());
+  }
+
+  @Test
+  void keepsTheCommitsOfAnAuthorWhoWasRevokedLater() {
+    stopReplication();
+    commit(keptHome, this::debitBoth);
+    UpdateDeviceRequest revocation =
+        UpdateDeviceRequest.newBuilder()
+            .setSubject(keptHome.getPrincipal().subject())
+            .setAction(UpdateDeviceRequest.Action.REVOKE)
+            .build();
+    cluster.call((node, principal) -> node.updateDevice(principal, revocation));
+
+    restore(salvage());
+
+    assertStocks(9);
+    cluster.allowRevocation(revocation.getSubject());
+    keptHome.getMonitor().allowRevocation();
+    TransactionId id = keptHome.getDevice().transact(this::debitBoth).id();
+    upload(keptHome);
+    assertThat(
+            cluster
+                .call(
+                    (node, principal) ->
+                        node.findTransactions(
+                            principal,
+                            FindTransactionsRequest.newBuilder().setTransaction(id).build()))
+                .getRecords(0)
+                .getVerdict()
+                .getError()
+                .getCode())
+        .isEqualTo(ErrorCode.DEVICE_REVOKED);
+  }
+
+  @Test
+  void takesTheKeysOfAMissedSplitFromTheOldShard() {
+    stopReplication();
+    cluster.change(
+        ClusterChange.newBuilder()
+            .setSplitShard(
+                SplitShardRequest.newBuilder()
+                    .setShardId(LOST_SHARD_ID)
+                    .setSplitKey(lost.placementKey())));
+    simulation.runFor(10_000);
+    assertThat(cluster.getMap().getShards(4).getHasHadLeader()).isTrue();
+    commit(keptHome, this::debitBoth);
+
+    restore(salvage());
+
+    assertStocks(9);
+  }
+
+  @Test
+  void replaysAllSurvivingCommitsOnAnEarlierBackup() {
+    BackupOperator.Backup backup = createBackup();
+    commit(lostHome, this::debitBoth);
+    stopReplication();
+    commit(keptHome, this::debitBoth);
+    loseMajority();
+
+    restore(TailOperator.salvageCluster(cluster, backup));
+
+    assertStocks(8);
+  }
+
+  @Test
+  void haltedNodesStayOutOfTheirGroupsAfterARestart() {
+    TailOperator.Salvaged first = salvage();
+
+    simulation.getNode(1).kill();
+    cluster.repairNodes();
+    simulation.getNodes().forEach(SimulatedNode::start);
+    simulation.runFor(20_000);
+
+    assertThat(getSurvivor().getWaitingFor()).contains("halted");
+    assertThat(cluster.getReplicas()).noneMatch(ReplicaStatus::getServing);
+    assertThat(TailOperator.salvageCluster(cluster, null).plan().getCut())
+        .isGreaterThanOrEqualTo(first.plan().getCut());
+  }
+
+  @Test
+  void servesOnlyAfterTheTailWhichAnInterruptedRestoreAppliesOnce() {
+    stopReplication();
+    commit(keptHome, this::debitBoth);
+    commit(keptHome, this::debitBoth);
+    TailOperator.Salvaged salvaged = salvage();
+    replaceCluster();
+    TailReplayer interrupted = operator.loadSnapshot(salvaged.backup());
+    salvaged.tail().subList(0, salvaged.tail().size() - 1).forEach(interrupted::replayChunk);
+    ReadRequest read = ReadRequest.newBuilder().setPath("/").build();
+    assertThatThrownBy(() -> cluster.call((node, principal) -> node.read(principal, read)))
+        .hasMessageContaining("once its restore has finished");
+
+    fleet.restoreCluster(() -> operator.restoreSalvage(salvaged), simulation, cluster);
+
+    assertStocks(8);
+    assertThatThrownBy(() -> interrupted.replayChunk(salvaged.tail().getLast()))
+        .hasMessageContaining("awaits no tail");
+  }
+
+  private void debitBoth(TransactionBuilder transaction) {
+    transaction.add(lost, "stock", -1);
+    transaction.add(kept, "stock", -1);
+  }
+
+  /** Syncs only the rep, who has no work to resend. */
+  private void assertStocks(int expectedStock) {
+    sync(rep);
+    assertThat(List.of(getNumber("/lost", "stock"), getNumber("/kept", "stock")))
+        .containsOnly(expectedStock);
+  }
+
+  private SimulatedDevice addSeller(int homeShardId) {
+    SimulatedDevice seller = addDeviceOnShard(homeShardId);
+    seller.getDevice().subscribe("/");
+    sync(seller);
+    return seller;
+  }
+
+  private NodeId insertNamed(SimulatedDevice author, int shardId, NodeId parent, String name) {
+    Insert insert =
+        Insert.newBuilder()
+            .setParent(parent.toBytes())
+            .setName(name)
+            .setPlacementKey(createKey(shardId))
+            .build();
+    Consumer<TransactionBuilder> body =
+        tx -> tx.append(Operation.newBuilder().setInsert(insert).build());
+    return NodeId.ofInserted(commit(author, body), 0, insert);
+  }
+
+  private ReplicaStatus getSurvivor() {
+    return cluster
+        .findNode(cluster.getUrls().getFirst())
+        .describeNode()
+        .getReplicas(LOST_SHARD_ID - 1);
+  }
+
+  /** Node 1 gets no more entries of the lost shard, or of one that is split from it. */
+  private void stopReplication() {
+    simulation.runFor(1000);
+    cluster.setRaftFilter(
+        (targetNodeId, message) ->
+            targetNodeId != 1
+                || (message.getGroupId() != LOST_SHARD_ID && message.getGroupId() <= 3));
+  }
+
+  private void loseMajority() {
+    simulation.runFor(300);
+    List.of(2, 3).forEach(cluster::breakNode);
+    simulation.runFor(5000);
+  }
+
+  private TailOperator.Salvaged salvage() {
+    loseMajority();
+    return TailOperator.salvageCluster(cluster, /* base= */ null);
+  }
+
+  private void replaceCluster() {
+    simulation = new Simulation(simulation.getRandom().nextLong());
+    cluster = new SimulatedCluster(simulation, 3, 2, getRetention(), /* isRestoreTarget= */ true);
+    operator = new TailOperator(simulation, cluster, new MemoryObjectStore(simulation));
+  }
+
+  private void restore(TailOperator.Salvaged salvaged) {
+    replaceCluster();
+    fleet.restoreCluster(() -> operator.restoreSalvage(salvaged), simulation, cluster);
+  }
+}
