@@ -23,3 +23,16 @@ transaction of the store, so nothing in it shows which of the two store secrets 
 
 A second model's testing took two lost IDs with invalid transactions, on real processes after a restore with a new key (`lost_id_new_key.py`). Both orders returned
 and the inbox was empty, also after a further backup and restore.
+
+## Without signed receipts
+
+The open case became the usual one for a store whose first transaction is lost. The server now stores an invalid copy of the resend under an ID that derives from the subject and the store secret, with its
+own nodes renamed, so the office has it in the inbox. The device still gets `ID_REUSED`. The copy is not recovered work, so nothing retries it without a person.
+
+| Option | Why not |
+|---|---|
+| Commit the resend under the derived ID | The store's later work names the former node IDs |
+| A nonce that proves the store secret, as a tie-break only | It needs a salt in each transaction, or else two copies of a store draw the same nonce. Queued work would still lack it |
+| The device queues the copy | It would be written twice, and earlier SDKs would not do it |
+
+Test: `StoreOwnershipScriptTest.inboxGetsOneCopyOfAResendWhoseIdIsTaken`.

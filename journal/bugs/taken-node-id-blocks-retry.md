@@ -1,4 +1,4 @@
-# Another subject can take the node ID of a refused order (open)
+# Another subject can take the node ID of a refused order
 
 Script: `core/taken_node_id_blocks_retry`. Found by a model's testing of the core server.
 
@@ -22,4 +22,14 @@ Only a reservation would keep the ID. Each refusal would write to the shards of 
 in backups, splits and pruning. It was not built. Deriving the nonce from the home key would reject the queued work of released SDKs.
 
 **Test.** `TakenNodeIdScriptTest.retryCommitsAfterInsertWithTheNonceOfTheRefusedOrder` is expected to fail, and its control passes.
-`lineOfTheRefusedOrderDoesNotCommitBelowTheOtherNode` is expected to fail too.
+
+## The wrong answer is fixed
+
+**Rejected on paper: a nonce that derives from the home key.** The server would have to recognize such a nonce, because it must still accept the random ones of queued work. So 64 bits would hold a marker, a
+binding to the home key, and what makes IDs unique. With a marker of 24 bits, which rejects one queued transaction in 17 million, 40 bits remain. An intruder chooses its home key, so it needs at most
+2^40 hashes, and nonces would collide after a million transactions.
+
+**Fix.** The server treats the node as missing if this store has a failed transaction with its nonce, and the node's creator is no attempt of that work. The line then depends on the refused order, and its own retry
+fails too. The check needs one lookup, and only for a node that was created above the base, or in a retry. The creator's nonce alone does not decide: an intruder can insert through a retry of its own.
+
+The order itself still cannot be retried, and stays in the inbox until it is entered again.

@@ -6,6 +6,7 @@ import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.GuardFailure;
 import io.nomadtree.protocol.Operation;
 import io.nomadtree.protocol.Redirect;
+import io.nomadtree.protocol.Resolution;
 import io.nomadtree.protocol.Resolve;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.TransactionId;
@@ -219,6 +220,14 @@ public final class Resolutions {
     int count = transaction.getOperationsCount();
     return (count == 1 || (count == 2 && transaction.hasFirstAttempt()))
         && transaction.getOperations(count - 1).getResolve().getDismissed();
+  }
+
+  /** Returns what another subject than the work's author may learn of {@code resolution}. */
+  public static Resolution hideResolver(Resolution resolution) {
+    return resolution.toBuilder()
+        .setResolvedBy(resolution.getResolvedBy().toBuilder().clearAuthor())
+        .clearRedirects()
+        .build();
   }
 
   /** Returns the only operation of the dismissal of all attempts of {@code attempt}'s work. */

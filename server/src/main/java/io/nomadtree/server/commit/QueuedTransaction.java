@@ -56,8 +56,11 @@ record QueuedTransaction(
 
   /** Returns whether it is a result of {@link #rejectAgain}. */
   boolean hasFailedBeforeRestore() {
-    return rejection != null
-        && rejection.getVerdict().getError().getCode() == ErrorCode.FAILED_BEFORE_RESTORE;
+    return isRejectedWith(ErrorCode.FAILED_BEFORE_RESTORE);
+  }
+
+  boolean isRejectedWith(ErrorCode code) {
+    return rejection != null && rejection.getVerdict().getError().getCode() == code;
   }
 
   static int countOperations(List<QueuedTransaction> chunk) {

@@ -14,16 +14,16 @@ import io.nomadtree.protocol.Verdict;
 import io.nomadtree.protocol.VerdictBatch;
 import io.nomadtree.server.proto.DeviceRecord;
 import io.nomadtree.server.proto.StoredTransaction;
+import io.nomadtree.server.proto.TransactionLocation;
 import io.nomadtree.server.proto.UploadRequest;
 import io.nomadtree.server.proto.UploadResponse;
 import io.nomadtree.server.shard.TransactionStore;
 import io.nomadtree.server.storage.Messages;
 import io.nomadtree.server.validation.Failure;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -48,16 +48,21 @@ record Upload(
     Set<Long> nonces = HashSet.newHashSet(request.getTransactionsCount());
     TransactionReader reader = new TransactionReader();
     Set<Long> failedNonces = new HashSet<>(request.getFailedNoncesList());
-    Map<Long, Long> secretsByHomeKey = new HashMap<>(0);
+    TakenIds takenIds = new TakenIds(context);
     for (ByteString serialized : request.getTransactionsList()) {
       QueuedTransaction queued = QueuedTransaction.read(serialized, context, reader);
       Transaction transaction = queued.getEnvelope();
       Verdict stored =
-          displacesStored(context, queued, secretsByHomeKey)
-              ? null
-              : findVerdict(context, queued.transaction());
+          takenIds.displacesStored(queued) ? null : findVerdict(context, queued.transaction());
       long predecessor = transaction.getPredecessorNonce();
       if (chunk.isEmpty() && stored != null) {
+        boolean isTaken =
+            stored.getTimestamp() == 0 && !failedNonces.contains(transaction.getId().getNonce());
+        QueuedTransaction copy = isTaken ? takenIds.createInboxCopy(queued) : null;
+        if (copy != null) {
+          // The response omits its verdict, so the sync sends the transaction once more.
+          return new Upload(context, storedVerdicts, List.of(copy), false);
+        }
         storedVerdicts.add(stored);
         continue;
       }
@@ -80,33 +85,6 @@ record Upload(
       chunk.add(queued);
     }
     return new Upload(context, storedVerdicts, chunk, false);
-  }
-
-  /**
-   * Returns whether another transaction has taken the ID while a restore had freed it. The ID
-   * belongs to the store that the backup shows to have begun the home key.
-   */
-  private static boolean displacesStored(
-      UploadContext context, QueuedTransaction queued, Map<Long, Long> secretsByHomeKey) {
-    Transaction envelope = queued.getEnvelope();
-    if (!context.epochs().isRestored()
-        || envelope.getId().getHomeKey() != context.request().getHomeKey()) {
-      return false;
-    }
-    StoredTransaction stored = context.loadTransaction(envelope.getId().getNonce());
-    if (stored == null
-        || stored.getAuthor().equals(context.request().getSubject())
-        || TransactionStore.hasContent(stored, queued.parseTransaction())) {
-      return false;
-    }
-    Transaction taker = TransactionStore.parseTransaction(stored);
-    return stored.getVerdict().getTimestamp()
-            > context.epochs().getSharedThrough(envelope.getEpoch())
-        && envelope.getStoreSecret() != 0
-        && envelope.getStoreSecret() != taker.getStoreSecret()
-        && envelope.getStoreSecret()
-            == secretsByHomeKey.computeIfAbsent(
-                envelope.getId().getHomeKey(), context::loadOwnerSecret);
   }
 
   private static @Nullable Verdict findVerdict(
@@ -167,16 +145,46 @@ record Upload(
 
   /** Returns whether deciding the chunk answers the whole request. */
   boolean isComplete() {
-    return storedVerdicts.size() + chunk.size() == context.request().getTransactionsCount();
+    return storedVerdicts.size() + chunk.size() == context.request().getTransactionsCount()
+        && !isInboxCopy();
+  }
+
+  /** Returns whether the chunk is the result of {@link TakenIds#createInboxCopy}. */
+  private boolean isInboxCopy() {
+    return chunk.size() == 1 && chunk.getFirst().isRejectedWith(ErrorCode.ID_REUSED);
+  }
+
+  /**
+   * Returns the first attempts of other stores that the request's unresolved retries name, unless
+   * {@code batch} resolves them. After a resend, their shards can still show an undone dismissal.
+   */
+  private Set<TransactionId> listOtherFirstAttempts(VerdictBatch.Builder batch) {
+    UploadRequest request = context.request();
+    if (request.getUnresolvedNoncesCount() == 0 || !isComplete() || request.getClaimsCount() > 0) {
+      return Set.of();
+    }
+    Set<TransactionId> ids = new LinkedHashSet<>();
+    for (long nonce : request.getUnresolvedNoncesList()) {
+      TransactionLocation location = context.loadLocation(nonce);
+      if (location != null
+          && location.hasFirstAttempt()
+          && location.getFirstAttempt().getHomeKey() != request.getHomeKey()) {
+        ids.add(location.getFirstAttempt());
+      }
+    }
+    batch.getResolutionsList().forEach(resolution -> ids.remove(resolution.getTransaction()));
+    return ids;
   }
 
   /** Builds the response once the decision for {@code outcomes} is durable. */
   UploadResponse.Builder createResponse(
       List<Evaluator.Outcome> outcomes, @Nullable DeviceRecord updatedDevice) {
     VerdictBatch.Builder batch = VerdictBatch.newBuilder().addAllVerdicts(storedVerdicts);
-    outcomes.forEach(
-        outcome ->
-            batch.addVerdicts(getAuthorVerdict(outcome.verdict(), outcome.isConflictHidden())));
+    if (!isInboxCopy()) {
+      outcomes.forEach(
+          outcome ->
+              batch.addVerdicts(getAuthorVerdict(outcome.verdict(), outcome.isConflictHidden())));
+    }
     int redirectCount = 0;
     // A resent retry that is yet to be decided can undo a dismissal.
     boolean omitsDismissals = !isComplete() && context.request().getClaimsCount() > 0;
@@ -201,6 +209,7 @@ record Upload(
         device == null ? 0 : Math.max(device.getPin(), device.getGrantsList().getLast().getSince());
     return UploadResponse.newBuilder()
         .setBatch(batch)
+        .addAllOtherFirstAttempts(listOtherFirstAttempts(batch))
         .setMinimumWatermark(minimumWatermark)
         .setPin(device == null ? 0 : device.getPin())
         .setIsRevoked(context.isRevoked())

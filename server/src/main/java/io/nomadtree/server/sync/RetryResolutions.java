@@ -1,18 +1,24 @@
 package io.nomadtree.server.sync;
 
+import io.nomadtree.core.Resolutions;
 import io.nomadtree.protocol.FindTransactionsRequest;
 import io.nomadtree.protocol.FindTransactionsResponse;
+import io.nomadtree.protocol.Resolution;
 import io.nomadtree.protocol.Transaction;
+import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.protocol.TransactionRecord;
 import io.nomadtree.protocol.VerdictStatus;
 import io.nomadtree.server.proto.ShardRequest;
 import io.nomadtree.server.rpc.ShardRouter;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
-/**
- * Completes the records of failed retries from other stores, whose shard can lack the resolution.
- */
+/** Finds the resolutions for failed retries from other stores, whose own shard can lack them. */
 final class RetryResolutions {
+  private static final int MAX_LOOKUPS_PER_SYNC = 100;
+
   private RetryResolutions() {}
 
   /** Reads one first attempt at a time, because each can have megabytes. */
@@ -26,24 +32,53 @@ final class RetryResolutions {
           && retry.getFirstAttempt().getHomeKey() != retry.getId().getHomeKey()
           && record.getVerdict().getStatus() != VerdictStatus.COMMITTED
           && !record.hasResolution()) {
-        done = done.thenCompose(_ -> addResolution(router, record));
+        done =
+            done.thenCompose(
+                _ ->
+                    forResolved(
+                        router,
+                        retry.getFirstAttempt(),
+                        first -> record.setResolution(first.getResolution())));
       }
     }
     return done.thenApply(_ -> result.build());
   }
 
-  private static CompletableFuture<Void> addResolution(
-      ShardRouter router, TransactionRecord.Builder retry) {
+  /**
+   * Returns the resolutions of {@code firstAttempts} for a device of {@code subject}. The search
+   * ends at a shard that fails, since the device asks again in its next sync.
+   */
+  static CompletableFuture<List<Resolution>> listResolutions(
+      ShardRouter router, List<TransactionId> firstAttempts, String subject) {
+    List<Resolution> resolutions = new ArrayList<>();
+    CompletableFuture<Void> done = CompletableFuture.completedFuture(null);
+    for (TransactionId id : firstAttempts.stream().limit(MAX_LOOKUPS_PER_SYNC).toList()) {
+      done =
+          done.thenCompose(
+              _ ->
+                  forResolved(
+                      router,
+                      id,
+                      first ->
+                          resolutions.add(
+                              first.getAuthor().equals(subject)
+                                  ? first.getResolution()
+                                  : Resolutions.hideResolver(first.getResolution()))));
+    }
+    return done.handle((_, _) -> resolutions);
+  }
+
+  /** Passes the record of {@code firstAttempt} to {@code consumer} if it has a resolution. */
+  private static CompletableFuture<Void> forResolved(
+      ShardRouter router, TransactionId firstAttempt, Consumer<TransactionRecord> consumer) {
     FindTransactionsRequest.Builder find =
-        FindTransactionsRequest.newBuilder()
-            .setTransaction(retry.getTransaction().getFirstAttempt())
-            .setMaxRecordCount(1);
+        FindTransactionsRequest.newBuilder().setTransaction(firstAttempt).setMaxRecordCount(1);
     return router
-        .callOwner(find.getTransaction().getHomeKey(), ShardRequest.newBuilder().setFind(find))
+        .callOwner(firstAttempt.getHomeKey(), ShardRequest.newBuilder().setFind(find))
         .thenAccept(
             response ->
                 response.getFind().getRecordsList().stream()
                     .filter(TransactionRecord::hasResolution)
-                    .forEach(first -> retry.setResolution(first.getResolution())));
+                    .forEach(consumer));
   }
 }

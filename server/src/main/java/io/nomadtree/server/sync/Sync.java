@@ -255,7 +255,21 @@ final class Sync {
         .router()
         .callOwner(request.getHomeKey(), ShardRequest.newBuilder().setUpload(upload))
         .whenComplete((_, _) -> resources.listeners.removeListener(listenerId))
-        .thenCompose(response -> sendVerdicts(response.getUpload()));
+        .thenCompose(response -> addOtherResolutions(response.getUpload()))
+        .thenCompose(this::sendVerdicts);
+  }
+
+  private CompletableFuture<UploadResponse> addOtherResolutions(UploadResponse response) {
+    if (response.getOtherFirstAttemptsCount() == 0) {
+      return CompletableFuture.completedFuture(response);
+    }
+    return RetryResolutions.listResolutions(
+            services.router(), response.getOtherFirstAttemptsList(), principal.subject())
+        .thenApply(
+            resolutions ->
+                response.toBuilder()
+                    .setBatch(response.getBatch().toBuilder().addAllResolutions(resolutions))
+                    .build());
   }
 
   /**

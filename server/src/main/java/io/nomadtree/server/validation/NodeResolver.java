@@ -1,12 +1,15 @@
 package io.nomadtree.server.validation;
 
 import io.nomadtree.core.NodeId;
+import io.nomadtree.core.Resolutions;
+import io.nomadtree.core.TransactionIds;
 import io.nomadtree.core.Values;
 import io.nomadtree.protocol.OperationKind;
 import io.nomadtree.protocol.Value;
 import io.nomadtree.server.auth.Grants;
 import io.nomadtree.server.tree.Header;
 import io.nomadtree.server.tree.NodeHistory;
+import io.nomadtree.server.tree.Writer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -54,7 +57,7 @@ final class NodeResolver {
    * moves the check of {@code right} to the path of that child.
    */
   @Nullable Header findEnd(NodeId node, Grants.Right right, String childName) {
-    if (hasNeverExisted(node)) {
+    if (isMissing(node)) {
       throw FailedGuard.ofMissingNode(node);
     }
     access.check(node, childName, right);
@@ -76,6 +79,33 @@ final class NodeResolver {
       tree.confirmAbsent(node);
     }
     return history.isEmpty() && history.forwardings().isEmpty();
+  }
+
+  private boolean isMissing(NodeId node) {
+    return hasNeverExisted(node) || isTakenFromFailedWork(node);
+  }
+
+  /**
+   * Returns whether failed work of this store was to insert {@code node}, and other work has that
+   * ID. It contains only the nonce, which any store can use.
+   */
+  private boolean isTakenFromFailedWork(NodeId node) {
+    NodeHistory history = tree.getHistory(node);
+    if (node.isEnsured() || history.isEmpty()) {
+      return false;
+    }
+    Writer creator = history.getLatest().creator();
+    Chain.Link current = chain.getCurrent();
+    // A first attempt has seen what its base holds.
+    boolean wasShown =
+        creator.timestamp() <= chain.getBase() && !current.envelope.hasFirstAttempt();
+    if (wasShown || creator.timestamp() == current.timestamp || !chain.hasFailedCreator(node)) {
+      return false;
+    }
+    Attempts.Attempt attempt = new Attempts(tree, chain).findAttempt(creator);
+    return attempt != null
+        && !Resolutions.getFirstAttempt(attempt.envelope())
+            .equals(TransactionIds.create(current.envelope.getId().getHomeKey(), node.group()));
   }
 
   private @Nullable Header findTombstone(NodeId node) {
@@ -253,7 +283,7 @@ final class NodeResolver {
       if ((failedCreator != null
               || chain.findPlaceholderVerdict(List.of()) != null
               || (!isCopy && requiresPinTarget(target)))
-          && hasNeverExisted(target)) {
+          && isMissing(target)) {
         throw FailedGuard.ofMissingNode(target);
       }
       return Values.ofPinnedReference(target, value.getReference().getPinnedTimestamp());

@@ -14,6 +14,7 @@ import io.nomadtree.protocol.SyncFrame;
 import io.nomadtree.protocol.SyncRequest;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.TransactionId;
+import io.nomadtree.protocol.TransactionRecord;
 import io.nomadtree.protocol.Verdict;
 import io.nomadtree.protocol.VerdictBatch;
 import io.nomadtree.protocol.VerdictStatus;
@@ -25,7 +26,6 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a token subject can do with the home key and the transaction IDs of another's store. */
 class StoreOwnershipScriptTest extends ScriptedTestBase {
@@ -152,6 +152,7 @@ class StoreOwnershipScriptTest extends ScriptedTestBase {
 
   @Test
   void cannotTakeTheIdOfALostCommit() {
+    commit(rep, tx -> tx.set(acme, "phone", "2"));
     BackupOperator.Backup backup = createBackup();
     TransactionId victim = commit(rep, tx -> tx.add(acme, "stock", -1));
     restoreBackup(backup);
@@ -172,9 +173,32 @@ class StoreOwnershipScriptTest extends ScriptedTestBase {
 
   /** The backup has no transaction of the store. */
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void cannotTakeTheIdOfALostCommitWithoutAClaim() {
-    assertResendWithoutClaimCommits();
+  void inboxGetsOneCopyOfAResendWhoseIdIsTaken() {
+    BackupOperator.Backup backup = createBackup();
+    Transaction victim =
+        rep.getDevice()
+            .transact(tx -> tx.insert(tx.insert(acme, "4711", Map.of()), "line", Map.of()))
+            .transaction();
+    sync(rep);
+    restoreBackup(backup);
+    upload(INTRUDER, Transaction.newBuilder().setId(victim.getId()).build());
+
+    List<Verdict> verdicts =
+        List.of(upload(rep.getPrincipal(), victim), upload(rep.getPrincipal(), victim));
+    List<TransactionRecord> copies =
+        listInbox().stream()
+            .filter(entry -> entry.getAuthor().equals(rep.getPrincipal().subject()))
+            .toList();
+    // This discards the uploads, which are not part of the checked history.
+    restoreBackup(backup);
+
+    assertThat(verdicts)
+        .allMatch(verdict -> verdict.getTransaction().equals(victim.getId()))
+        .allMatch(verdict -> verdict.getError().getCode() == ErrorCode.ID_REUSED);
+    assertThat(copies).hasSize(1);
+    Transaction copy = copies.getFirst().getTransaction();
+    assertThat(NodeId.of(copy.getOperations(1).getInsert().getParent()))
+        .isEqualTo(NodeId.ofInserted(copy.getId(), 0, copy.getOperations(0).getInsert()));
   }
 
   @Test

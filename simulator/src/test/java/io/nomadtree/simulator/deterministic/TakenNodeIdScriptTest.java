@@ -7,6 +7,7 @@ import io.nomadtree.client.store.MemoryStore;
 import io.nomadtree.client.sync.SyncSession;
 import io.nomadtree.core.Limits;
 import io.nomadtree.core.NodeId;
+import io.nomadtree.protocol.GuardFailure;
 import io.nomadtree.protocol.SyncRequest;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.TransactionId;
@@ -40,7 +41,6 @@ class TakenNodeIdScriptTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void lineOfTheRefusedOrderDoesNotCommitBelowTheOtherNode() {
     SimulatedDevice office = addDevice("office");
     SimulatedDevice rep = addDevice("rep");
@@ -56,6 +56,14 @@ class TakenNodeIdScriptTest {
     fleet.drain(List.of(rep));
 
     assertThat(rep.getDevice().findVerdict(line).getStatus()).isEqualTo(VerdictStatus.REFUSED);
+    assertThat(rep.getDevice().findVerdict(line).getDependsOn()).isEqualTo(order.id());
+
+    Retry retry = Retry.of(line, rep.getDevice().getRefusals());
+    TransactionId retryId = rep.getDevice().retry(retry).getFirst().id();
+    fleet.drain(List.of(rep));
+
+    assertThat(rep.getDevice().findVerdict(retryId).getGuardFailure())
+        .isEqualTo(GuardFailure.NODE_MISSING);
   }
 
   private void assertRetryCommits(long nonceOffset) {
