@@ -1,5 +1,6 @@
 package io.nomadtree.server.commit;
 
+import io.nomadtree.core.Resolutions;
 import io.nomadtree.core.Timestamps;
 import io.nomadtree.core.TransactionIds;
 import io.nomadtree.core.rules.CompiledRules;
@@ -126,10 +127,7 @@ record UploadContext(
         || original.getAuthor().equals(request.getSubject())) {
       return resolution;
     }
-    return resolution.toBuilder()
-        .setResolvedBy(resolution.getResolvedBy().toBuilder().clearAuthor())
-        .clearRedirects()
-        .build();
+    return Resolutions.hideResolver(resolution);
   }
 
   /**
