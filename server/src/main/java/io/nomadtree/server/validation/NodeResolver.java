@@ -225,7 +225,9 @@ final class NodeResolver {
         formerTargets.add(current);
       }
 
-      if (end.mergedInto() == null || ++mergeCount > MAX_MERGE_COUNT) {
+      if (end.mergedInto() == null
+          || canHaveBeenReopened(current)
+          || ++mergeCount > MAX_MERGE_COUNT) {
         return null;
       }
       for (; !current.equals(end.endedRoot()); current = tree.getHeader(current).parent()) {
@@ -234,6 +236,12 @@ final class NodeResolver {
       current = names.contains("") ? null : end.mergedInto();
     }
     return null;
+  }
+
+  /** Returns whether lost work can have ensured the merged {@code node} again before this work. */
+  private boolean canHaveBeenReopened(NodeId node) {
+    Header end = chain.getRecoveredWork() != null && node.isEnsured() ? findMerge(node) : null;
+    return end != null && end.getEndedRoot().isEnsured() && !end.isCombined();
   }
 
   /** Returns the child that has {@code name}, or the last one if it ended with it, or null. */
