@@ -36,7 +36,7 @@ test("keeps the pinned timestamp of a consented reference", async () => {
   expect(retry?.operations[1]).toMatchObject({ value: { pinnedTimestamp: base } });
 });
 
-test("replays a delete of SDK 0.2.0 without consent until its pinned reference is renewed", async () => {
+test("needs consent for a delete whose hash lacks a pinned timestamp", async () => {
   const { office, openRep, acme } = await createTree();
   const product = { ref: acme, pinned: true };
   let node = acme;
@@ -58,12 +58,6 @@ test("replays a delete of SDK 0.2.0 without consent until its pinned reference i
     );
     return { transaction: { ...transaction, operations }, verdict };
   });
-
-  expect(rep.previewRetry(id, {}, refusals)).toEqual([]);
-
-  await commitTransaction(office, (tx) => tx.set(acme, "price", 20));
-  await commitTransaction(office, (tx) => tx.set(node, "product", product));
-  await syncDevice(rep);
 
   expect(rep.previewRetry(id, {}, refusals)).toMatchObject([{ operationIndex: 1 }]);
 });

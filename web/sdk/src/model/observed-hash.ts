@@ -39,17 +39,10 @@ export function hashChildren(children: readonly NodeId[]): ObservedHash {
   return hasher.finish();
 }
 
-/**
- * Returns the hash of a delete or merge. `losses` is sorted by node ID. With `omittedTimestampLimit`
- * it has whole texts and no pinned timestamps up to that limit, as that of SDKs before 0.3.0.
- */
-export function hashLosses(
-  losses: readonly Loss[],
-  omittedTimestampLimit?: Timestamp,
-): ObservedHash {
-  const isAbbreviated =
-    omittedTimestampLimit === undefined && sumTextLengths(losses) > MAX_INLINE_TEXT_LENGTH;
-  const hasher = new Hasher(omittedTimestampLimit);
+/** Returns the hash of a delete or merge. `losses` is sorted by node ID. */
+export function hashLosses(losses: readonly Loss[]): ObservedHash {
+  const isAbbreviated = sumTextLengths(losses) > MAX_INLINE_TEXT_LENGTH;
+  const hasher = new Hasher();
   for (const { node, losesPosition, parent, name, fields } of losses) {
     hasher.addNode(node).addByte(Number(losesPosition));
     if (losesPosition) {
@@ -79,8 +72,6 @@ function sumTextLengths(losses: readonly Loss[]): number {
 /** Hashes a canonical encoding, in which equal values have the same bytes. */
 class Hasher {
   readonly #digest = sha256.create();
-
-  constructor(private readonly omittedTimestampLimit = ZERO_TIMESTAMP) {}
 
   addNode(node: NodeId): this {
     return this.#addBytes(hexToBytes(node));
@@ -116,7 +107,7 @@ class Hasher {
     }
     this.addByte(VALUE_TAGS.reference).addNode(value.ref);
     const timestamp = getPinnedTimestamp(value);
-    return timestamp <= this.omittedTimestampLimit
+    return timestamp === ZERO_TIMESTAMP
       ? this.addByte(Number(value.pinned))
       : this.addByte(TIMESTAMP_TAG).#addBytes(hexToBytes(timestamp));
   }

@@ -49,6 +49,8 @@ export interface CommittedVerdict {
   readonly fallbackIndexes: readonly number[];
   /** Only after a restore: those of `fallbackIndexes` that had not run at the first commit. */
   readonly newFallbackIndexes?: readonly number[];
+  /** The operations that overwrote or discarded something other than what they observed. */
+  readonly unobservedIndexes?: readonly number[];
   /** The node IDs that merges forwarded. */
   readonly redirects: readonly { operationIndex: number; from: NodeId; to: NodeId }[];
 }

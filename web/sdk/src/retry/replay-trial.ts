@@ -34,10 +34,7 @@ type Edit = Overwrite | Move | Rename;
 export class ReplayTrial {
   readonly #writtenFacts = new Set<string>();
 
-  constructor(
-    private readonly draft: TransactionDraft,
-    private readonly originalBase: Timestamp,
-  ) {}
+  constructor(private readonly draft: TransactionDraft) {}
 
   /** Records an operation that the retry has accepted. */
   recordOperation(operation: Operation): void {
@@ -135,10 +132,7 @@ export class ReplayTrial {
       return { passes: ending.observedHash !== undefined, current: {} };
     }
     const discarded = listLosses(overlay, ending);
-    const passes = ending.observedHash
-      ? hashLosses(discarded) === ending.observedHash ||
-        hashLosses(discarded, this.originalBase) === ending.observedHash
-      : discarded.every(({ node }) => this.draft.insertedIds.has(node));
+    const passes = hashLosses(discarded) === ending.observedHash;
     return { passes, current: { discarded } };
   }
 }

@@ -160,7 +160,7 @@ class Attempt {
     private readonly isWaitingWork: boolean,
   ) {
     this.mapNode = redirects.beginReplay(plan.transaction);
-    this.#trial = new ReplayTrial(draft, plan.transaction.base);
+    this.#trial = new ReplayTrial(draft);
     this.#checkEndedNode = createEndedNodeTrial(plan.transaction, plan.verdict, draft.view);
   }
 

@@ -44,6 +44,9 @@ export function decodeVerdict(message: wire.Verdict): Verdict {
         ...(message.newFallbackIndexes.length > 0 && {
           newFallbackIndexes: message.newFallbackIndexes,
         }),
+        ...(message.unobservedIndexes.length > 0 && {
+          unobservedIndexes: message.unobservedIndexes,
+        }),
         redirects: message.redirects.map(({ operationIndex, from, to }) => ({
           operationIndex,
           from: decodeNodeId(from),

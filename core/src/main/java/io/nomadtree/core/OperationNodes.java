@@ -44,7 +44,7 @@ public final class OperationNodes {
   public static List<NodeId> listRequiredNodes(Operation operation) {
     Stream<NodeId> targets =
         streamWrittenValues(operation)
-            .filter(value -> Values.isLiveReference(value) && !value.getReference().getIsCopy())
+            .filter(Values::isLiveReference)
             .map(value -> NodeId.of(value.getReference().getNode()));
     return Stream.concat(
             Stream.of(findSubject(operation), findDestination(operation)).filter(Objects::nonNull),

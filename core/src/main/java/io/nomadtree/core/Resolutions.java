@@ -42,15 +42,8 @@ public final class Resolutions {
    * attempt, and begin with a {@code resolve} of each earlier one, newest first.
    */
   public static TransactionId getOldestAttempt(Transaction attempt) {
-    List<TransactionId> ids = listResolveTargets(attempt.getOperationsList());
-    // Behind a named first attempt, a resolve that is not replayed is an amendment.
-    int count = ids.size();
-    while (count > 1
-        && attempt.hasFirstAttempt()
-        && !attempt.getOperations(count - 1).getIsReplayed()) {
-      count--;
-    }
-    return count == 0 ? getFirstAttempt(attempt) : ids.get(count - 1);
+    List<TransactionId> ids = listResolveTargets(attempt, attempt.getOperationsList());
+    return ids.isEmpty() ? getFirstAttempt(attempt) : ids.get(ids.size() - 1);
   }
 
   /** Also recognizes a retry of an SDK before 0.2.0, unless its operations are pruned. */
@@ -58,8 +51,9 @@ public final class Resolutions {
     return !getOldestAttempt(attempt).equals(attempt.getId());
   }
 
-  /** Returns the targets of the resolves that begin {@code operations}, up to a dismissal. */
-  public static List<TransactionId> listLeadingResolves(List<DecodedOperation> operations) {
+  /** Returns the attempts that the leading resolves of a transaction name, newest first. */
+  public static List<TransactionId> listEarlierAttempts(
+      Transaction envelope, List<DecodedOperation> operations) {
     List<Operation> resolves = new ArrayList<>(0);
     for (DecodedOperation operation : operations) {
       if (!(operation instanceof DecodedOperation.Other other) || !other.operation().hasResolve()) {
@@ -67,16 +61,23 @@ public final class Resolutions {
       }
       resolves.add(other.operation());
     }
-    return listResolveTargets(resolves);
+    return listResolveTargets(envelope, resolves);
   }
 
-  private static List<TransactionId> listResolveTargets(List<Operation> operations) {
+  private static List<TransactionId> listResolveTargets(
+      Transaction envelope, List<Operation> operations) {
     List<TransactionId> ids = new ArrayList<>(0);
     for (Operation operation : operations) {
       if (!operation.hasResolve() || operation.getResolve().getDismissed()) {
         break;
       }
       ids.add(operation.getResolve().getTransaction());
+    }
+    // Behind a named first attempt, a resolve that is not replayed is an amendment.
+    while (ids.size() > 1
+        && envelope.hasFirstAttempt()
+        && !operations.get(ids.size() - 1).getIsReplayed()) {
+      ids.remove(ids.size() - 1);
     }
     return ids;
   }

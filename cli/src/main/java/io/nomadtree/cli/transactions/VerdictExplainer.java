@@ -97,6 +97,10 @@ final class VerdictExplainer {
     for (int index : record.getVerdict().getNewFallbackIndexesList()) {
       lines.add("The fallback of operation " + index + " had not run at the first commit.");
     }
+    for (int index : record.getVerdict().getUnobservedIndexesList()) {
+      lines.add(
+          describeOperation(record, index) + " replaced data that its author had not observed.");
+    }
     for (Redirect redirect : record.getVerdict().getRedirectsList()) {
       lines.add(
           "Operation %d went to %s instead of %s, because of a merge."

@@ -38,14 +38,13 @@ final class ReplayTrial {
   private static final String NAME = "\0name";
 
   private final Observations.View view;
-  private final long originalBase;
+
   private final Set<NodeId> insertedNodes = new HashSet<>();
   private final Set<Fact> writtenFacts = new HashSet<>();
   private final Set<Fact> forwardedFacts = new HashSet<>();
 
-  ReplayTrial(Observations.View view, long originalBase) {
+  ReplayTrial(Observations.View view) {
     this.view = view;
-    this.originalBase = originalBase;
   }
 
   /** Records an operation that the retry has accepted, and the node that it created. */
@@ -137,10 +136,7 @@ final class ReplayTrial {
     }
     DiscardedFacts facts = DiscardedFacts.of(view, operation);
     return new Comparison(
-        observed.isEmpty()
-            ? facts.losses().stream().allMatch(loss -> insertedNodes.contains(loss.node()))
-            : (facts.computeHash().equals(observed)
-                || facts.computeHash(originalBase).equals(observed)),
+        facts.computeHash().equals(observed),
         GuardFailure.UNSEEN_CHANGE,
         new Current(null, null, null, null, facts.losses()));
   }

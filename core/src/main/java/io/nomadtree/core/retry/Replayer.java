@@ -201,7 +201,7 @@ public final class Replayer {
       this.amendments = amendments;
       this.draft = draft;
       firstAttempt = Resolutions.getFirstAttempt(original);
-      trial = new ReplayTrial(draft.getView(), original.getBase());
+      trial = new ReplayTrial(draft.getView());
       endedNodeTrial = new EndedNodeTrial(original, verdict, draft);
       mapping = redirects.beginReplay(original);
       renamer = new FieldRenamer(original, verdict, draft.getRules(), mapping);

@@ -91,7 +91,7 @@ public record DiscardedFacts(List<Loss> losses) {
   public ByteString computeHash() {
     return sumValues(value -> value.getText().length()) > MAX_INLINE_TEXT_LENGTH
         ? computeAbbreviatedHash(DiscardedFacts::hashText)
-        : computeHash(0);
+        : computeHash(value -> null);
   }
 
   /** Returns the sum of {@code measure} over the values of all discarded fields. */
@@ -109,19 +109,11 @@ public record DiscardedFacts(List<Loss> losses) {
 
   /** Returns the hash in which the result of {@code textHasher} replaces each text. */
   public ByteString computeAbbreviatedHash(Function<Value, @Nullable ByteString> textHasher) {
-    return computeHash(0, textHasher);
+    return computeHash(textHasher);
   }
 
-  /**
-   * Returns the hash with whole texts, and without the pinned timestamps up to {@code base}. SDKs
-   * before 0.3.0 hashed none, and a view at {@code base} cannot have displayed a higher one.
-   */
-  public ByteString computeHash(long base) {
-    return computeHash(base, value -> null);
-  }
-
-  private ByteString computeHash(long base, Function<Value, @Nullable ByteString> textHasher) {
-    ObservedHash hash = new ObservedHash(base);
+  private ByteString computeHash(Function<Value, @Nullable ByteString> textHasher) {
+    ObservedHash hash = new ObservedHash();
     for (Loss loss : losses) {
       hash.addNode(loss.node()).addFlag(loss.losesPosition());
       if (loss.losesPosition()) {

@@ -27,16 +27,8 @@ public final class ObservedHash {
   private static final byte TEXT_HASH_TAG = (byte) 255;
 
   private final MessageDigest digest = Hashes.createSha256();
-  private final long omittedTimestampLimit;
 
-  private ObservedHash() {
-    this(0);
-  }
-
-  /** Leaves out the pinned timestamps up to {@code omittedTimestampLimit}. */
-  ObservedHash(long omittedTimestampLimit) {
-    this.omittedTimestampLimit = omittedTimestampLimit;
-  }
+  ObservedHash() {}
 
   /** Returns the hash that stands for a long text. */
   public static ByteString ofValue(Value value) {
@@ -103,7 +95,7 @@ public final class ObservedHash {
   private ObservedHash addReference(Value value) {
     addNode(NodeId.of(value.getReference().getNode()));
     long timestamp = Values.getPinnedTimestamp(value);
-    if (timestamp <= omittedTimestampLimit) {
+    if (timestamp == 0) {
       return addFlag(value.getReference().getPinned());
     }
     digest.update(TIMESTAMP_TAG);

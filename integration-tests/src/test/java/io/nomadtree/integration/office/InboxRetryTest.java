@@ -14,6 +14,7 @@ import io.nomadtree.client.store.MemoryStore;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Resolutions;
 import io.nomadtree.core.TransactionIds;
+import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.protocol.TransactionRecord;
 import java.time.Duration;
@@ -25,7 +26,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which work the office's retry includes, and whose grants and rules judge it. */
 class InboxRetryTest extends OfficeTestBase {
@@ -273,20 +273,22 @@ class InboxRetryTest extends OfficeTestBase {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void feedReportsFirstAttemptOfAnAmendedRetryOfAnEarlierSdk() {
+  void retryWhoseLeadingResolvesAreOfDifferentWorkIsInvalid() {
     String order = queueOrder();
     TransactionId other = queueForbiddenWork();
     refuseOrderAndRestock();
 
-    queue(
-        tx -> {
-          tx.append(Resolutions.createResolve(TransactionIds.parse(order), false));
-          insertOrderAndResolve(tx, other);
-        });
+    TransactionId retry =
+        rep.transact(
+                tx -> {
+                  tx.append(Resolutions.createResolve(TransactionIds.parse(order), false));
+                  insertOrderAndResolve(tx, other);
+                })
+            .id();
     rep.sync(SYNC_TIMEOUT);
 
-    assertLastCommitHasFirstAttempt(order);
+    assertThat(rep.findVerdict(retry).getError().getCode())
+        .isEqualTo(ErrorCode.UNSUPPORTED_VERSION);
   }
 
   @ParameterizedTest

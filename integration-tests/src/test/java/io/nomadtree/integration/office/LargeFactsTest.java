@@ -3,29 +3,17 @@ package io.nomadtree.integration.office;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nomadtree.client.Device;
-import io.nomadtree.client.connection.ClientOptions;
-import io.nomadtree.client.store.MemoryStore;
-import io.nomadtree.client.store.OutboxEntry;
 import io.nomadtree.core.NodeId;
-import io.nomadtree.core.Values;
-import io.nomadtree.core.view.DiscardedFacts;
-import io.nomadtree.core.view.DiscardedFacts.Loss;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.GuardFailure;
-import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.TransactionId;
-import io.nomadtree.protocol.Value;
-import io.nomadtree.protocol.Verdict;
-import io.nomadtree.protocol.VerdictStatus;
 import io.nomadtree.server.cluster.LocalClusterOptions;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Small transactions on large stored values. */
 class LargeFactsTest extends LargeDataTestBase {
@@ -156,50 +144,6 @@ class LargeFactsTest extends LargeDataTestBase {
     commitTransaction(device, transaction -> transaction.rename(account, "other"));
     commitTransaction(device, transaction -> transaction.rename(account, "acme"));
     commitTransaction(stale.getLast(), transaction -> transaction.delete(account));
-  }
-
-  @Test
-  void hashOfWholeTextsIsComparedUpTo32Mib() {
-    assertDeleteCommitsByHashOfWholeTexts(10);
-  }
-
-  @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void hashOfWholeTextsIsComparedAbove32Mib() {
-    assertDeleteCommitsByHashOfWholeTexts(35);
-  }
-
-  /** Queues a delete with the hash of SDK 0.2.0, behind a rename that was reverted. */
-  private void assertDeleteCommitsByHashOfWholeTexts(int photoCount) {
-    NodeId account = insertAccount("acme");
-    List<NodeId> photos = ensurePhotos(account, photoCount);
-    List<Loss> losses = new ArrayList<>(List.of(new Loss(account, true, top, "acme", Map.of())));
-    for (int index = 0; index < photoCount; index++) {
-      Map<String, Value> fields = Map.of("content", Values.ofText(createPhoto(index)));
-      losses.add(new Loss(photos.get(index), true, account, "photo" + index, fields));
-    }
-    losses.sort(Comparator.comparing(Loss::node));
-    MemoryStore store = new MemoryStore();
-    Transaction.Builder delete;
-    try (Device rep = Device.open(store, ClientOptions.of(cluster.getUrls(), admin.token()))) {
-      rep.subscribe(topPath);
-      syncDevice(rep);
-      delete = rep.transact(transaction -> transaction.delete(account)).transaction().toBuilder();
-    }
-    delete
-        .getOperationsBuilder(0)
-        .getDeleteBuilder()
-        .setObservedHash(new DiscardedFacts(losses).computeHash(0));
-    long sequence = store.readEntries(0, 1).getFirst().sequence();
-    store.writeEntries(store.readState(), List.of(new OutboxEntry(sequence, delete.build(), null)));
-    commitTransaction(device, transaction -> transaction.rename(account, "other"));
-    commitTransaction(device, transaction -> transaction.rename(account, "acme"));
-
-    try (Device rep = Device.open(store, ClientOptions.of(cluster.getUrls(), admin.token()))) {
-      syncDevice(rep);
-      Verdict verdict = rep.findVerdict(delete.getId());
-      assertThat(verdict.getStatus()).as("%s", verdict).isEqualTo(VerdictStatus.COMMITTED);
-    }
   }
 
   @Test

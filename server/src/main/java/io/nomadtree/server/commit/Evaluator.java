@@ -281,7 +281,7 @@ final class Evaluator {
       Writer writer = transactionWriter.withOperation(index, operation.kind());
       try {
         evaluateOperation(operation, writer, isIncomplete);
-        EarlierSdkRetries.checkOperation(queued, operation, tree);
+
       } catch (MissingFact _) {
         isIncomplete = true;
       } catch (Failure failure) {

@@ -45,6 +45,8 @@ final class ResolutionTracker {
   private final Map<TransactionId, Resolution> chunkRecords = new HashMap<>();
   private final Map<TransactionId, Uncommitted> uncommitted = new LinkedHashMap<>();
 
+  private int earlierAttemptCount;
+
   ResolutionTracker(UploadContext upload, WorkingTree tree, Chain chain) {
     this.upload = upload;
     this.tree = tree;
@@ -53,6 +55,7 @@ final class ResolutionTracker {
 
   void beginTransaction() {
     uncommitted.clear();
+    earlierAttemptCount = chain.getCurrent().listEarlierAttempts().size();
   }
 
   /** Throws a {@link Failure} unless the current transaction may resolve its target. */
@@ -94,6 +97,11 @@ final class ResolutionTracker {
           "a retry of transaction "
               + TransactionIds.format(id)
               + " had committed before a restore, and has come to wait since the dismissal's base");
+    }
+    if (writer.operationIndex() < earlierAttemptCount - 1 && !target.getIsRetry()) {
+      throw Failure.createInvalid(
+          ErrorCode.UNSUPPORTED_VERSION,
+          "the leading resolves are not attempts of one work; resolve the other work separately");
     }
     boolean isRetry = id.equals(envelope.getFirstAttempt());
     if (!isRetry && !resolve.getDismissed() && findWaitingAttempt(id) != null) {
@@ -178,7 +186,8 @@ final class ResolutionTracker {
         TransactionFact.newBuilder()
             .setVerdict(verdict)
             .setAuthor(author)
-            .setEnvelope(queued.getEnvelope());
+            .setEnvelope(queued.getEnvelope())
+            .setIsRetry(chain.getCurrent().isRetry());
     if (Claims.isWaiting(verdict)) {
       fact.addAllOperationHashes(OperationHashes.computeHashes(queued.parseTransaction()));
     }

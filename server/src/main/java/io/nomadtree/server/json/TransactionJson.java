@@ -110,6 +110,9 @@ public final class TransactionJson {
     verdict
         .getNewFallbackIndexesList()
         .forEach(index -> json.withArrayProperty("newFallbacks").add(index));
+    verdict
+        .getUnobservedIndexesList()
+        .forEach(index -> json.withArrayProperty("unobservedIndexes").add(index));
     for (Redirect redirect : verdict.getRedirectsList()) {
       json.withArrayProperty("redirects")
           .addObject()

@@ -3,13 +3,11 @@ package io.nomadtree.server.shard;
 import com.google.protobuf.ByteString;
 import io.nomadtree.core.Claims;
 import io.nomadtree.core.NodeId;
-import io.nomadtree.core.Placeholders;
 import io.nomadtree.core.Resolutions;
 import io.nomadtree.core.codec.WireWriter;
 import io.nomadtree.protocol.Resolution;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.TransactionId;
-import io.nomadtree.protocol.VerdictStatus;
 import io.nomadtree.server.proto.ChangedNode;
 import io.nomadtree.server.proto.ChildrenFact;
 import io.nomadtree.server.proto.DetailFact;
@@ -360,14 +358,6 @@ final class FactReader {
       fact.setIsRetry(Resolutions.isRetry(transaction));
       if (Claims.isWaiting(stored.getVerdict())) {
         fact.addAllOperationHashes(OperationHashes.computeHashes(transaction));
-      }
-      fact.setHasMergeWithChildren(
-          stored.getVerdict().getStatus() != VerdictStatus.COMMITTED
-              && transaction.getOperationsList().stream()
-                  .anyMatch(operation -> operation.getMerge().getWithChildren()));
-      // Such a dismissal only acknowledges the loss. The device can recover the operations later.
-      if (resolution != null && resolution.getDismissed() && Placeholders.isLost(transaction)) {
-        resolution = null;
       }
     }
     if (resolution != null) {

@@ -1,12 +1,12 @@
 package io.nomadtree.server.validation;
 
-import io.nomadtree.core.Resolutions;
 import io.nomadtree.core.TransactionIds;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.protocol.Verdict;
 import io.nomadtree.server.proto.TransactionFact;
 import io.nomadtree.server.tree.Writer;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the transactions of any store that have a verdict, or are in the chunk. */
@@ -16,18 +16,11 @@ record Attempts(TreeFacts tree, Chain chain) {
    * A transaction without its operations.
    *
    * @param timestamp that of its verdict, like {@code epoch}
-   * @param isRetry as in {@link Resolutions#isRetry}
    * @param claimedCommit the timestamp in the claim of its verdict, or 0
    */
-  record Attempt(
-      Transaction envelope, long timestamp, int epoch, boolean isRetry, long claimedCommit) {
-    Attempt(Transaction envelope, Verdict verdict, boolean isRetry) {
-      this(
-          envelope,
-          verdict.getTimestamp(),
-          verdict.getEpoch(),
-          isRetry,
-          verdict.getClaim().getTimestamp());
+  record Attempt(Transaction envelope, long timestamp, int epoch, long claimedCommit) {
+    Attempt(Transaction envelope, Verdict verdict) {
+      this(envelope, verdict.getTimestamp(), verdict.getEpoch(), verdict.getClaim().getTimestamp());
     }
   }
 
@@ -35,20 +28,10 @@ record Attempts(TreeFacts tree, Chain chain) {
     return findAttempt(TransactionIds.create(writer.homeKey(), writer.nonce()));
   }
 
-  /**
-   * Returns the first attempt of the current transaction, also through retries of SDK 0.1.0. Those
-   * resolve each earlier attempt, newest first. An amendment can resolve other work after them.
-   */
-  @Nullable Attempt findOldestAttempt() {
-    Chain.Link current = chain.getCurrent();
-    Attempt oldest = findAttempt(current.envelope.getId());
-    for (TransactionId id : Resolutions.listLeadingResolves(current.operations)) {
-      oldest = findAttempt(id);
-      if (oldest == null || !oldest.isRetry()) {
-        break;
-      }
-    }
-    return oldest;
+  /** Returns the first attempt of the current transaction, or null if it has no verdict. */
+  @Nullable Attempt findFirstAttempt() {
+    List<TransactionId> earlier = chain.getCurrent().listEarlierAttempts();
+    return findAttempt(earlier.isEmpty() ? chain.getCurrent().envelope.getId() : earlier.getLast());
   }
 
   @Nullable Attempt findAttempt(TransactionId id) {
@@ -56,8 +39,6 @@ record Attempts(TreeFacts tree, Chain chain) {
       return chain.findAttempt(id.getNonce());
     }
     TransactionFact fact = tree.getDecidedTransaction(id);
-    return fact.hasVerdict()
-        ? new Attempt(fact.getEnvelope(), fact.getVerdict(), fact.getIsRetry())
-        : null;
+    return fact.hasVerdict() ? new Attempt(fact.getEnvelope(), fact.getVerdict()) : null;
   }
 }

@@ -1,5 +1,6 @@
 package io.nomadtree.server.validation;
 
+import io.nomadtree.core.Values;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.GuardFailure;
 import io.nomadtree.protocol.OperationKind;
@@ -7,6 +8,7 @@ import io.nomadtree.protocol.Value;
 import io.nomadtree.server.tree.Writer;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -51,11 +53,14 @@ record AuthorHistory(TreeFacts tree, FactHistory history, Chain chain) {
 
   /**
    * Returns whether the view can have displayed another pinned timestamp than {@code field} has.
-   * The history decides that for an operation that has recorded none.
+   * The history decides that for an operation that has recorded none, and was made at {@code
+   * originalBase}.
    */
-  boolean canBeRepinned(Fact field) {
+  boolean canBeRepinned(Fact field, long originalBase) {
     if (chain.isReplayed()) {
-      return false;
+      long written =
+          Objects.requireNonNull(tree.findVersion(field.toCell(), 0)).writer().timestamp();
+      return written > originalBase && written != chain.getCurrent().timestamp;
     }
     List<OwnOperation> operations = chain.listOperationsInView(field);
     return (!operations.isEmpty() && operations.getLast().hasFailed())
@@ -120,14 +125,20 @@ record AuthorHistory(TreeFacts tree, FactHistory history, Chain chain) {
       boolean isObserved,
       boolean isNewValue,
       GuardFailure guard) {
-    RecoveredWork recovered = chain.getRecoveredWork();
-    if (isObserved || (recovered != null && recovered.isExactOrder())) {
+    if (isObserved) {
       return;
     }
-    if (!(isNewValue && chain.acceptsRepetition())
+    RecoveredWork recovered = chain.getRecoveredWork();
+    if (!(recovered != null && recovered.isExactOrder())
+        && !(isNewValue && chain.acceptsRepetition())
         && !isUnchanged(fact, chain.getEffectiveBase())) {
       throw FailedGuard.ofEdit(
           guard, formatFact(fact) + " is not what the operation observed", fact, current.get());
+    }
+    boolean isAbsent =
+        fact.kind() == Fact.Kind.FIELD && Values.isAbsent(tree.getValueOrDigest(fact.toCell()));
+    if (!isNewValue && !isAbsent) {
+      chain.addUnobserved();
     }
   }
 

@@ -42,7 +42,7 @@ record CauseFinder(TreeFacts tree, FactHistory history, Chain chain) {
   /**
    * Returns the verdict for {@code failed}.
    *
-   * @param involvedNodes those that the operation names, and that its forwarding passed
+   * @param involvedNodes those that the guard depends on, and that their forwarding passed
    * @param expansions those of the transaction's earlier merges
    */
   Failure findCause(

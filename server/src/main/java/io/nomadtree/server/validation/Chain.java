@@ -69,6 +69,8 @@ public final class Chain {
     /** The writes of a resend that a release before 0.4.0 has superseded or recomputed. */
     final Set<Integer> alteredIndexes = new HashSet<>();
 
+    private final List<Integer> unobservedIndexes = new ArrayList<>(0);
+
     final Map<Integer, Map<NodeId, NodeId>> redirects = new LinkedHashMap<>();
 
     /** Set if it was refused or invalid. */
@@ -106,17 +108,23 @@ public final class Chain {
           || (secret != 0 && secret == other.envelope.getStoreSecret());
     }
 
-    boolean isRetry() {
-      return !Resolutions.listLeadingResolves(operations).isEmpty();
+    public boolean isRetry() {
+      return !listEarlierAttempts().isEmpty();
+    }
+
+    /** As {@link Resolutions#listEarlierAttempts}. */
+    public List<TransactionId> listEarlierAttempts() {
+      return Resolutions.listEarlierAttempts(envelope, operations);
     }
 
     public boolean isForwarded(int index) {
       return !redirects.isEmpty() && redirects.containsKey(index);
     }
 
-    /** Adds the fallbacks and redirects to the verdict of its commit. */
+    /** Adds the fallbacks, redirects and unobserved operations to the verdict of its commit. */
     public void addOutcomes(Verdict.Builder verdict) {
       fallbackIndexes.forEach(verdict::addFallbackIndexes);
+      verdict.addAllUnobservedIndexes(unobservedIndexes);
       redirects.forEach(
           (index, targets) ->
               targets.forEach(
@@ -437,7 +445,7 @@ public final class Chain {
     Link link = linksByNonce.get(nonce);
     if (link != null && link.position >= 0) {
       return new Attempts.Attempt(
-          link.envelope, link.timestamp, epochs.getCurrent(), link.isRetry(), link.claimedCommit);
+          link.envelope, link.timestamp, epochs.getCurrent(), link.claimedCommit);
     }
     StoredTransaction stored =
         storedAttemptsByNonce.containsKey(nonce) ? null : store.loadTransaction(nonce);
@@ -445,10 +453,7 @@ public final class Chain {
       Transaction transaction = TransactionStore.parseTransaction(stored);
       storedAttemptsByNonce.put(
           nonce,
-          new Attempts.Attempt(
-              TransactionStore.copyEnvelope(transaction),
-              stored.getVerdict(),
-              Resolutions.isRetry(transaction)));
+          new Attempts.Attempt(TransactionStore.copyEnvelope(transaction), stored.getVerdict()));
     }
     return storedAttemptsByNonce.get(nonce);
   }
@@ -499,6 +504,11 @@ public final class Chain {
   /** Records that the current operation uses {@code to} where it names {@code from}. */
   void addRedirect(NodeId from, NodeId to) {
     getCurrent().addRedirect(operationIndex, from, to);
+  }
+
+  /** Records that the current operation replaces something other than what it observed. */
+  void addUnobserved() {
+    getCurrent().unobservedIndexes.add(operationIndex);
   }
 
   /** Records that the current operation ran its {@code otherwise}. */
@@ -601,15 +611,6 @@ public final class Chain {
   /** Returns whether {@code own} is an earlier operation of the current transaction. */
   boolean isCurrent(OwnOperation own) {
     return own.link().position == getCurrent().position;
-  }
-
-  /**
-   * Returns whether the device got no download and no verdict between {@code link} and this one.
-   */
-  boolean isUnsyncedSince(Link link) {
-    long pendingCount = Integer.toUnsignedLong(link.envelope.getPendingPredecessorCount());
-    return link.envelope.getBase() == getCurrent().envelope.getBase()
-        && link.position - pendingCount == getOldestPendingPosition();
   }
 
   /** Returns whether an own operation that took effect can have had another one in the view. */

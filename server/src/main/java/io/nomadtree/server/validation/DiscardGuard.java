@@ -31,9 +31,6 @@ record DiscardGuard(
   private static final GuardFailure GUARD = GuardFailure.UNSEEN_CHANGE;
   private static final ByteString HASH_OF_NOTHING = new DiscardedFacts(List.of()).computeHash();
 
-  /** SDKs before 0.3.0 hash whole texts of any size. Above this, only the history decides. */
-  private static final int MAX_HASHED_TEXT_BYTES = 32 << 20;
-
   /** The operation's observed fields. It observed nothing if {@code hash} is empty. */
   record Observed(ByteString hash, List<ByteString> nodes) {}
 
@@ -43,6 +40,9 @@ record DiscardGuard(
       // A failed or mispredicted operation can have hidden a fact that nobody has written since.
       boolean needsAllFacts = chain.isReplayed() || chain.hasMisleadingOperation();
       requireShown(root, readSubtree(root, needsAllFacts ? 0 : chain.getEffectiveBase()), observed);
+      if (!Objects.equals(tree.readOptionalFacts(() -> hasHash(root, observed.hash())), true)) {
+        chain.addUnobserved();
+      }
     } catch (FailedGuard | Failure failure) {
       if (!hasHash(root, observed.hash())) {
         throw failure;
@@ -56,39 +56,11 @@ record DiscardGuard(
 
   private boolean hasHash(NodeId root, ByteString hash) {
     try {
-      return !hash.isEmpty() && hasHash(readSubtree(root, 0), hash);
+      return !hash.isEmpty() && hash.equals(computeHash(readSubtree(root, 0)));
     } catch (Failure _) {
       // The subtree is larger than any that a commit can compare.
       return false;
     }
-  }
-
-  private boolean hasHash(DiscardedFacts discarded, ByteString hash) {
-    if (hash.equals(computeHash(discarded))) {
-      return true;
-    }
-    if (discarded.sumValues(TextDigests::getReplacedBytes) > MAX_HASHED_TEXT_BYTES) {
-      return false;
-    }
-    DiscardedFacts facts = loadTexts(discarded);
-    return hash.equals(facts.computeHash(0))
-        || (hash.equals(facts.computeHash(chain.getBase())) && !hasRepinnedField(facts));
-  }
-
-  private boolean hasRepinnedField(DiscardedFacts discarded) {
-    List<Fact> repinned = new ArrayList<>();
-    MissingFact.forEach(
-        discarded.losses(),
-        loss ->
-            MissingFact.forEach(
-                loss.fields().entrySet(),
-                field -> {
-                  Fact fact = Fact.ofField(loss.node(), field.getKey());
-                  if (field.getValue().getReference().getPinned() && author.canBeRepinned(fact)) {
-                    repinned.add(fact);
-                  }
-                }));
-    return !repinned.isEmpty();
   }
 
   /**
@@ -100,7 +72,7 @@ record DiscardGuard(
         discarded.sumValues(
             value -> (long) TextDigests.getReplacedBytes(value) + value.getText().length());
     return textSize <= DiscardedFacts.MAX_INLINE_TEXT_LENGTH
-        ? loadTexts(discarded).computeHash(0)
+        ? loadTexts(discarded).computeHash()
         : discarded.computeAbbreviatedHash(
             value ->
                 TextDigests.isDigest(value)
@@ -143,10 +115,11 @@ record DiscardGuard(
   }
 
   void checkPlan(MergePlan plan, DiscardedFacts discarded, Observed observed) {
-    if (!hasHash(discarded, observed.hash())) {
+    if (!observed.hash().equals(computeHash(discarded))) {
 
       requireListedNamesakes(plan, discarded, observed);
       requireShown(plan.pairs().getFirst().source(), discarded, observed);
+      chain.addUnobserved();
     }
 
     if (access.isLimitedToOwnWrites()) {
@@ -213,20 +186,16 @@ record DiscardGuard(
               fact -> chain.findLastFailed(fact, own -> own.getKind() == OperationKind.MOVE));
     }
     if (cause == null) {
-      boolean acceptsOwnPath = observed.hash().isEmpty() && !chain.isReplayed();
-      cause =
-          findLast(
-              unlisted,
-              fact ->
-                  acceptsOwnPath && hasOwnPath(fact.node(), root) ? null : findOwnPlacement(fact));
+      cause = findLast(unlisted, this::findOwnPlacement);
     }
-    if (cause == null && (observed.hash().isEmpty() || observed.hash().equals(HASH_OF_NOTHING))) {
+    boolean lacksRoot = observed.hash().isEmpty() || observed.hash().equals(HASH_OF_NOTHING);
+    if (cause == null && lacksRoot) {
       // That merge can have ended the node in the view alone, and shown its children elsewhere.
       cause = chain.findLastExpansion();
       // Successive deletes can have hidden the node since long before the effective base.
       cause = cause == null && !chain.isReplayed() ? chain.findLastHidingEnding() : cause;
     }
-    if (cause == null && !chain.isReplayed() && observed.hash().equals(HASH_OF_NOTHING)) {
+    if (cause == null && !chain.isReplayed() && lacksRoot) {
       // The node can have been anywhere below what the failed operation ended in the view.
       cause =
           chain.findLastDivergent(
@@ -265,35 +234,9 @@ record DiscardGuard(
         wasCreated ? author.findOwnEnsure(parent, base) : null);
   }
 
-  /**
-   * Returns whether own operations above the base have requested the current parent of {@code
-   * node}, and of each of its ancestors below {@code root}.
-   */
-  private boolean hasOwnPath(NodeId node, NodeId root) {
-    NodeId current = node;
-    do {
-      OwnOperation own =
-          chain.findLastCommitted(Fact.ofParent(current), chain.getBase(), _ -> true);
-      if (own == null || own.isForwarded() || canViewSkip(own)) {
-        return false;
-      }
-      current = current.equals(root) ? root : tree.getHeader(current).parent();
-    } while (!current.equals(root));
-    return true;
-  }
-
-  /** A view skips a move that a download or a verdict has turned into a cycle. */
-  private boolean canViewSkip(OwnOperation own) {
-    return own.getKind() == OperationKind.MOVE && !chain.isUnsyncedSince(own.link());
-  }
-
-  /** An operation that observed nothing lists the nodes that its own transaction has placed. */
-  private Predicate<NodeId> createListedTest(Observed observed) {
-    if (observed.hash().isEmpty()) {
-      long timestamp = chain.getCurrent().timestamp;
-      return node -> chain.findLastCommitted(Fact.ofParent(node), timestamp - 1, _ -> true) != null;
-    }
-    Set<ByteString> listed = new HashSet<>(observed.nodes());
+  private static Predicate<NodeId> createListedTest(Observed observed) {
+    Set<ByteString> listed =
+        new HashSet<>(observed.hash().isEmpty() ? List.of() : observed.nodes());
     return node -> listed.contains(node.toBytes());
   }
 

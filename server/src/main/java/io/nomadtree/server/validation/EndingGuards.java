@@ -2,7 +2,6 @@ package io.nomadtree.server.validation;
 
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Values;
-import io.nomadtree.core.codec.DecodedOperation;
 import io.nomadtree.core.view.DiscardedFacts;
 import io.nomadtree.core.view.MergePlan;
 import io.nomadtree.protocol.Delete;
@@ -42,9 +41,6 @@ final class EndingGuards {
   private final SuccessorGuard successors;
   private final List<Expansion> expansions = new ArrayList<>(0);
 
-  /** No operation of the current transaction below this index sets a field of an ensured node. */
-  private int ensuredSetSearchIndex;
-
   EndingGuards(
       TreeFacts tree,
       TreeEffects effects,
@@ -66,7 +62,6 @@ final class EndingGuards {
 
   void beginTransaction() {
     expansions.clear();
-    ensuredSetSearchIndex = 0;
   }
 
   List<Expansion> getExpansions() {
@@ -132,33 +127,21 @@ final class EndingGuards {
 
     resolver.requireLive(into, Grants.Right.WRITE);
     positions.requireOutside(into, node);
+    if (merge.getObservedHash().isEmpty()) {
+      // SDK 0.1.0 expanded a merge with children on the device, from data that can be out of date.
+      throw Failure.createInvalid(
+          GuardFailure.UNSEEN_CHANGE,
+          ErrorCode.UNSUPPORTED_VERSION,
+          "the merge has no observed_hash; retry it with consent");
+    }
     DiscardGuard.Observed observed =
         new DiscardGuard.Observed(merge.getObservedHash(), merge.getObservedNodesList());
     if (merge.getWithChildren()) {
       mergeWithChildren(node, into, observed, writer);
       return;
     }
-    if (merge.getObservedHash().isEmpty() && hasSetEnsuredNode()) {
-      throw Failure.createInvalid(
-          ErrorCode.UNSUPPORTED_VERSION,
-          "an earlier SDK made this merge, and the values that it copied can be out of date;"
-              + " merge the nodes again");
-    }
     endSubtree(node, into, observed, writer);
     effects.addPresenceMark(into, writer);
-  }
-
-  /** Released SDKs expanded mergeWithChildren on the device, and copied fields with sets. */
-  private boolean hasSetEnsuredNode() {
-    List<DecodedOperation> operations = chain.getCurrent().operations;
-    for (; ensuredSetSearchIndex < chain.getOperationIndex(); ensuredSetSearchIndex++) {
-      if (operations.get(ensuredSetSearchIndex) instanceof DecodedOperation.FieldAccess access
-          && access.isOverwrite()
-          && access.node().isEnsured()) {
-        return true;
-      }
-    }
-    return false;
   }
 
   /** Writes one tombstone for each partition, so the effects do not grow with the subtree. */

@@ -15,6 +15,7 @@ import java.math.BigDecimal;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -117,7 +118,9 @@ record FieldGuards(
     GuardFailure failure = field.checkGuard(current);
     return failure == null
             && lacksPinnedTimestamp(field)
-            && author.canBeRepinned(Fact.ofField(cell.node(), cell.name()))
+            && author.canBeRepinned(
+                Fact.ofField(cell.node(), cell.name()),
+                Objects.requireNonNull(field.expected()).getReference().getPinnedTimestamp())
         ? GuardFailure.PREDICATE_FALSE
         : failure;
   }

@@ -50,7 +50,7 @@ public final class Guards {
             successors);
     children = new ChildrenGuard(tree, chain, author, resolver);
     causes = new CauseFinder(tree, history, chain);
-    redirects = new RedirectGuard(tree, chain);
+    redirects = new RedirectGuard(tree, chain, access);
     dependencies = new DependencyFinder(tree, effects, chain, author, access);
   }
 
@@ -120,14 +120,29 @@ public final class Guards {
     if (recovered != null) {
       return causes.findRecoveredCause(failed, recovered);
     }
-    List<NodeId> involvedNodes = new ArrayList<>(chain.getCurrentOperation().listNamedNodes());
-    involvedNodes.addAll(resolver.getPassedNodes());
     try {
       return causes
-          .findCause(failed, involvedNodes, endings.getExpansions())
+          .findCause(failed, listInvolvedNodes(failed), endings.getExpansions())
           .withFoundValue(failed.foundValue);
     } catch (Failure pruned) {
       return pruned;
     }
+  }
+
+  /** Returns the nodes that the guard depends on, and those that their forwarding passed. */
+  private List<NodeId> listInvolvedNodes(FailedGuard failed) {
+    DecodedOperation operation = chain.getCurrentOperation();
+    List<NodeId> named = operation.listNamedNodes();
+    List<NodeId> nodes =
+        switch (failed.guard) {
+          case NODE_ENDED, NODE_MISSING -> List.of(failed.facts.getFirst().node());
+          case VALUE_CHANGED, POSITION_CHANGED -> List.of(named.getFirst());
+          // In the other kinds, each further node is the target of a reference.
+          default ->
+              operation instanceof DecodedOperation.Other ? named : List.of(named.getFirst());
+        };
+    List<NodeId> involved = new ArrayList<>(nodes);
+    nodes.forEach(node -> involved.addAll(resolver.listPassedNodes(node)));
+    return involved;
   }
 }

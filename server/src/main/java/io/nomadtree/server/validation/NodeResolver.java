@@ -13,7 +13,9 @@ import io.nomadtree.server.tree.Writer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Checks that the nodes that an operation names exist, are authorized and are live. */
@@ -26,10 +28,10 @@ final class NodeResolver {
   private final AccessCheck access;
   private final SuccessorGuard successors;
 
-  /** The ended nodes that forwarding has passed for the current operation. */
-  private final List<NodeId> passedNodes = new ArrayList<>(0);
+  /** The ended nodes that the forwarding of each node of the current operation has passed. */
+  private final Map<NodeId, List<NodeId>> pathsByNode = new HashMap<>(0);
 
-  /** Those of {@link #passedNodes} that stood for a named node, and not for its ancestor. */
+  /** The passed nodes that stood for a named node, and not for its ancestor. */
   private final List<NodeId> formerTargets = new ArrayList<>(0);
 
   NodeResolver(TreeFacts tree, Chain chain, AccessCheck access, SuccessorGuard successors) {
@@ -40,7 +42,7 @@ final class NodeResolver {
   }
 
   void beginOperation() {
-    passedNodes.clear();
+    pathsByNode.clear();
     formerTargets.clear();
   }
 
@@ -48,8 +50,8 @@ final class NodeResolver {
     return formerTargets;
   }
 
-  List<NodeId> getPassedNodes() {
-    return passedNodes;
+  List<NodeId> listPassedNodes(NodeId node) {
+    return pathsByNode.getOrDefault(node, List.of());
   }
 
   /**
@@ -126,6 +128,7 @@ final class NodeResolver {
     OwnOperation ensure = findUnstoredForwarding(node);
     if (ensure != null) {
       NodeId target = forward(ensure.getSubject(), right, childName);
+      pathsByNode.put(node, listPassedNodes(ensure.getSubject()));
       chain.addRedirect(node, target);
       return target;
     }
@@ -133,15 +136,17 @@ final class NodeResolver {
 
       return node;
     }
-    int firstPassedIndex = passedNodes.size();
-    NodeId target = followMerges(node);
+    List<NodeId> path = new ArrayList<>();
+    pathsByNode.put(node, path);
+    NodeId target = followMerges(node, path);
     if (target == null) {
       throw FailedGuard.ofEndedNode(node);
     }
-    List<NodeId> path = passedNodes.subList(firstPassedIndex, passedNodes.size());
 
     NodeId unseen = findFirstUnseenMerge(path);
-    if (unseen == null || !access.allowsUnseenMerge(unseen, childName, right)) {
+    if (unseen == null
+        || !access.allowsUnseenMerge(unseen, childName, right)
+        || hasArrivedSinceBase(target, path)) {
       access.check(target, childName, right);
     }
     chain.addRedirect(node, target);
@@ -181,6 +186,33 @@ final class NodeResolver {
     return first;
   }
 
+  /**
+   * Returns whether {@code target} has come below the survivors of {@code mergedNodes} since the
+   * base. Its author could then reach any node of theirs by merging a namesake of its own. An
+   * ensured node counts as its parent.
+   */
+  private boolean hasArrivedSinceBase(NodeId target, List<NodeId> mergedNodes) {
+    List<NodeId> survivors = new ArrayList<>();
+    for (NodeId node : mergedNodes) {
+      Header end = findMerge(node);
+      if (end != null && end.mergedInto() != null) {
+        survivors.add(end.mergedInto());
+      }
+    }
+    NodeId current = target;
+    while (current.isEnsured() && !survivors.contains(current)) {
+      current = tree.getHeader(current).parent();
+    }
+    while (!survivors.contains(current)) {
+      Header atBase = tree.getHistory(current).getAt(access.getPinnedBase());
+      if (atBase == null || current.isRoot()) {
+        return true;
+      }
+      current = atBase.parent();
+    }
+    return false;
+  }
+
   private boolean isInSubtree(@Nullable NodeId node, @Nullable NodeId root) {
     NodeId current = node;
     while (current != null && !current.equals(root)) {
@@ -201,8 +233,11 @@ final class NodeResolver {
     return end;
   }
 
-  /** Returns the live node at the same relative path as {@code start}, or null. */
-  private @Nullable NodeId followMerges(NodeId start) {
+  /**
+   * Returns the live node at the same relative path as {@code start}, or null. Adds the ended nodes
+   * on the way to {@code passedNodes}.
+   */
+  private @Nullable NodeId followMerges(NodeId start, List<NodeId> passedNodes) {
     Deque<String> names = new ArrayDeque<>();
     int mergeCount = 0;
     NodeId current = start;
@@ -281,7 +316,7 @@ final class NodeResolver {
       return value;
     }
     NodeId target = NodeId.of(value.getReference().getNode());
-    boolean isCopy = value.getReference().getIsCopy();
+
     if (value.getReference().getPinned()) {
       OwnOperation failedCreator =
           chain.findLastFailed(
@@ -290,19 +325,12 @@ final class NodeResolver {
                   own.getKind() == OperationKind.INSERT || own.getKind() == OperationKind.ENSURE);
       if ((failedCreator != null
               || chain.findPlaceholderVerdict(List.of()) != null
-              || (!isCopy && requiresPinTarget(target)))
+              || (!value.getReference().getIsCopy() && requiresPinTarget(target)))
           && isMissing(target)) {
         throw FailedGuard.ofMissingNode(target);
       }
       return Values.ofPinnedReference(target, value.getReference().getPinnedTimestamp());
     }
-    boolean hasEnded = isCopy && !isLive(target, Grants.Right.READ, "");
-    Header end = hasEnded && !hasNeverExisted(target) ? findTombstone(target) : null;
-    boolean staysDangling =
-        end != null
-            && !end.isForwarding()
-            && (end.writer().timestamp() <= chain.getBase()
-                || chain.findLink(end.writer()) != null);
-    return Values.ofLiveReference(staysDangling ? target : forward(target, Grants.Right.READ, ""));
+    return Values.ofLiveReference(forward(target, Grants.Right.READ, ""));
   }
 }

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.codec.DecodedOperation;
 import io.nomadtree.core.codec.DecodedTransaction;
+import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.GuardFailure;
 import io.nomadtree.protocol.Redirect;
 import io.nomadtree.protocol.Transaction;
@@ -25,17 +26,23 @@ import java.util.function.BinaryOperator;
  * committed it. The inserted node keeps its ID, so no other guard notices the redirect.
  */
 final class RedirectGuard {
-  /** A redirect of the retry that has inserted {@code insertedNode}. */
-  private record MissedRedirect(Redirect redirect, NodeId insertedNode) {}
+  /**
+   * A redirect of the retry that has inserted {@code insertedNode}.
+   *
+   * @param isReadable whether the token may read its source, and so learn its target
+   */
+  private record MissedRedirect(Redirect redirect, NodeId insertedNode, boolean isReadable) {}
 
   private final TreeFacts tree;
   private final Chain chain;
 
+  private final AccessCheck access;
   private final Attempts attempts;
   private final Map<NodeId, MissedRedirect> redirectsBySource = new LinkedHashMap<>();
   private boolean isCollected;
 
-  RedirectGuard(TreeFacts tree, Chain chain) {
+  RedirectGuard(TreeFacts tree, Chain chain, AccessCheck access) {
+    this.access = access;
     this.tree = tree;
     this.chain = chain;
 
@@ -58,6 +65,10 @@ final class RedirectGuard {
     }
     for (NodeId node : DecodedTransaction.listUsedNodes(chain.getCurrentOperation())) {
       MissedRedirect missed = redirectsBySource.get(node);
+      if (missed != null && !missed.isReadable) {
+        throw Failure.createInvalid(
+            ErrorCode.NOT_AUTHORIZED, "the token has no read grant on node " + node);
+      }
       if (missed != null) {
         throw new FailedGuard(
             GuardFailure.NODE_REDIRECTED,
@@ -71,7 +82,10 @@ final class RedirectGuard {
   List<Redirect> listMissedRedirects() {
     return chain.getRecoveredWork() != null
         ? List.of()
-        : redirectsBySource.values().stream().map(MissedRedirect::redirect).toList();
+        : redirectsBySource.values().stream()
+            .filter(MissedRedirect::isReadable)
+            .map(MissedRedirect::redirect)
+            .toList();
   }
 
   private void collectRedirects() {
@@ -103,14 +117,17 @@ final class RedirectGuard {
         nodesByRetryTimestamp.values(),
         node -> {
           for (Redirect redirect : listUnseenRedirects(tree.getHeader(node).creator())) {
-            candidates.putIfAbsent(redirect.getFrom(), new MissedRedirect(redirect, node));
+            candidates.putIfAbsent(
+                redirect.getFrom(), new MissedRedirect(redirect, node, /* isReadable= */ false));
           }
         });
     current.envelope.getRedirectsList().forEach(own -> candidates.remove(own.getFrom()));
     for (NodeId node : candidates.isEmpty() ? Set.<NodeId>of() : usedNodes) {
       MissedRedirect missed = candidates.get(node.toBytes());
       if (missed != null) {
-        redirectsBySource.put(node, missed);
+        redirectsBySource.put(
+            node,
+            new MissedRedirect(missed.redirect, missed.insertedNode, access.allowsRead(node)));
       }
     }
   }
@@ -146,7 +163,7 @@ final class RedirectGuard {
 
   /** Returns no redirects unless the work can know the node from another attempt. */
   private List<Redirect> listUnseenRedirects(Writer insert) {
-    Attempts.Attempt first = attempts.findOldestAttempt();
+    Attempts.Attempt first = attempts.findFirstAttempt();
     if (first == null) {
       return List.of();
     }

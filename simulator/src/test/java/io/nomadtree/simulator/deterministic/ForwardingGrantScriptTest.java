@@ -7,7 +7,6 @@ import io.nomadtree.protocol.TransactionId;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A merge leads from the rep's grant, /west, to a survivor outside it. */
 class ForwardingGrantScriptTest extends ScriptedTestBase {
@@ -60,7 +59,6 @@ class ForwardingGrantScriptTest extends ScriptedTestBase {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void deniesWorkThatAnOwnMergeLeadsToANodeThatWasNeverGranted() {
     commit(rep, tx -> tx.insert(tx.insert(west, "scratch", Map.of()), "bolt", Map.of()));
     NodeId scratch = findId("/west/scratch");
@@ -75,7 +73,7 @@ class ForwardingGrantScriptTest extends ScriptedTestBase {
   }
 
   @Test
-  void forwardsOrderThroughOwnMergeToAParentThatTheReassignedAccountGained() {
+  void deniesOrderThatAnOwnMergeLeadsToAParentThatTheReassignedAccountGained() {
     share(tx -> tx.insert(tx.insert(west, "duplicate", Map.of()), "orders", Map.of()));
     share(tx -> tx.insert(bolt, "orders", Map.of()));
     NodeId duplicate = findId("/west/duplicate");
@@ -91,7 +89,17 @@ class ForwardingGrantScriptTest extends ScriptedTestBase {
     commit(office, tx -> tx.mergeWithChildren(bolt, acme));
     commit(secondStore, tx -> tx.merge(duplicate, acme));
 
-    assertCommitted(order);
+    assertInvalid(order, ErrorCode.NOT_AUTHORIZED);
+  }
+
+  @Test
+  void forwardsToANodeThatALaterMergeHasTakenFromTheSurvivor() {
+    share(tx -> tx.insert(bolt, "contact", Map.of()));
+    TransactionId note = queue(tx -> tx.insert(contact, "note", Map.of()));
+    commit(office, tx -> tx.merge(acme, bolt));
+    commit(office, tx -> tx.mergeWithChildren(bolt, tx.insert(east, "cole", Map.of())));
+
+    assertCommitted(note);
   }
 
   @Test

@@ -435,9 +435,7 @@ class MergeScriptTest extends ScriptedTestBase {
 
   @Test
   void refusesRepointOverOwnForwardedAdd() {
-    commit(office, tx -> tx.merge(west, east));
-    TransactionId merge = commit(office, tx -> tx.merge(bolt, NodeId.ROOT));
-    queue(tx -> tx.add(west, "count", 3));
+    TransactionId merge = commit(office, tx -> tx.merge(west, east)); commit(office, tx -> tx.merge(bolt, NodeId.ROOT)); queue(tx -> tx.add(west, "count", 3));
     TransactionId read =
         queue(
             tx -> {

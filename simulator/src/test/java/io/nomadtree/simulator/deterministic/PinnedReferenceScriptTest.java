@@ -3,6 +3,7 @@ package io.nomadtree.simulator.deterministic;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nomadtree.client.NodeReference;
+import io.nomadtree.client.Retry;
 import io.nomadtree.client.TransactionBuilder;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Values;
@@ -11,11 +12,14 @@ import io.nomadtree.protocol.GuardFailure;
 import io.nomadtree.protocol.Operation;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.TransactionId;
+import io.nomadtree.server.auth.Principal;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The timestamp of a pinned reference is part of its value. */
@@ -60,28 +64,21 @@ class PinnedReferenceScriptTest extends ScriptedTestBase {
   }
 
   @Test
-  void deleteOfAnEarlierSdkCommitsByItsHash() {
-    TransactionId delete = queueDeleteWithoutTimestamps();
-    commit(office, tx -> tx.rename(contact, "other"));
-    commit(office, tx -> tx.rename(contact, "contact"));
-
-    assertCommitted(delete);
+  void deleteWithoutTimestampsCommitsByItsHistory() {
+    assertCommitted(queueDeleteWithoutTimestamps());
   }
 
   @Test
-  void deleteOfAnEarlierSdkThatCommittedByItsHashCommitsAfterARestore() {
-    BackupOperator.Backup backup = createBackup();
-    renewTerms();
-    sync(rep);
+  void deleteWithoutTimestampsNeedsConsentOnceItsSubtreeWasWritten() {
     TransactionId delete = queueDeleteWithoutTimestamps();
     commit(office, tx -> tx.rename(contact, "other"));
-    commit(office, tx -> tx.rename(contact, "contact"));
-    assertCommitted(delete);
+    TransactionId rename = commit(office, tx -> tx.rename(contact, "contact"));
+    assertRefused(delete, GuardFailure.UNSEEN_CHANGE, rename);
+    Retry retry = createRetry(delete);
 
-    restoreBackup(backup);
-    List.of(office, rep, rep).forEach(this::sync);
+    retry.consent(rep.getDevice().previewRetry(retry).getFirst());
 
-    assertThat(findId("/west/acme/contact")).isNull();
+    assertCommitted(queueRetry(retry));
   }
 
   @Test
@@ -90,19 +87,8 @@ class PinnedReferenceScriptTest extends ScriptedTestBase {
   }
 
   @Test
-  void retryIncludesTheDependentDeleteOfAnEarlierSdk() {
+  void retryOmitsADependentDeleteWithoutTimestamps() {
     TransactionId order = refuseOrderWithDependentDelete();
-
-    assertThat(rep.getDevice().retry(createRetry(order))).hasSize(2);
-    sync(rep);
-    assertThat(findId("/west/acme/contact")).isNull();
-  }
-
-  @Test
-  void retryOmitsTheDependentDeleteOfAnEarlierSdkAfterARenewal() {
-    TransactionId order = refuseOrderWithDependentDelete();
-    renewTerms();
-    sync(rep);
 
     assertThat(rep.getDevice().retry(createRetry(order))).hasSize(1);
   }
@@ -133,8 +119,35 @@ class PinnedReferenceScriptTest extends ScriptedTestBase {
     assertDepends(queueUnobservedExpect(), renewal);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void retriedExpectWithoutTimestampFailsOnlyAfterARenewal(boolean isRenewed) {
+    SimulatedDevice lateRenewer = addDevice(Principal.createAdministrator("renewer"));
+    if (isRenewed) {
+      lateRenewer.getDevice().transact(this::pinTerms);
+    }
+    sync(rep);
+    TransactionId order =
+        queueUnobservedExpect(
+            tx -> {
+              expectTerms(tx);
+              tx.expectEquals(bolt, "stock", 10);
+            });
+    commit(office, tx -> tx.set(bolt, "stock", 0));
+    upload(rep);
+    share(tx -> tx.set(bolt, "stock", 10));
+    TransactionId retry = queueRetry(createRetry(order));
+    if (isRenewed) {
+      // The renewal pins no later than the base of the order.
+      sync(lateRenewer);
+    }
+
+    assertThat(getVerdict(retry).getGuardFailure())
+        .isEqualTo(
+            isRenewed ? GuardFailure.PREDICATE_FALSE : GuardFailure.GUARD_FAILURE_UNSPECIFIED);
+  }
+
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void retryOfTheDeleteOfAnEarlierSdkListsARenewalThatPinsNoLaterThanTheBase() {
     TransactionId delete = queueDeleteWithoutTimestamps();
     commit(office, this::pinTerms);

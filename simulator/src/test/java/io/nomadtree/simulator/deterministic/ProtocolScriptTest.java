@@ -240,30 +240,6 @@ class ProtocolScriptTest extends ScriptedTestBase {
     assertThat(outcomes).hasSize(2);
   }
 
-  @Test
-  void searchesTheParentOfAMergeTargetOnlyIfSimultaneousEnsureCommitsEarlier() {
-    NodeId parent = insertOnShard(3, NodeId.ROOT);
-    NodeId missing = NodeId.ofEnsured(acme, "missing");
-    SimulatedDevice other = addDeviceOnShard(1);
-    rep = addDeviceOnShard(2);
-    Set<Boolean> outcomes = new HashSet<>();
-    for (int leadMillis = -RACE_MILLIS; leadMillis <= RACE_MILLIS; leadMillis += 5) {
-      String name = "child" + leadMillis;
-      TransactionId ensure = other.getDevice().transact(tx -> tx.ensure(parent, name)).id();
-      queue(
-          tx -> {
-            tx.expectEquals(acme, "phone", "wrong");
-            tx.delete(parent);
-          });
-      TransactionId merge =
-          queueDuringSync(tx -> tx.merge(missing, NodeId.ofEnsured(parent, name)));
-      race(other, leadMillis);
-      boolean isEnsureFirst = isDecidedFirst(other, ensure, merge);
-      assertThat(getVerdict(merge).hasDependsOn()).isEqualTo(isEnsureFirst);
-      outcomes.add(isEnsureFirst);
-    }
-    assertThat(outcomes).hasSize(2);
-  }
 
   /** Syncs {@code rival} and, {@code leadMillis} later, the rep, on slow disks. */
   private void race(SimulatedDevice rival, int leadMillis) {

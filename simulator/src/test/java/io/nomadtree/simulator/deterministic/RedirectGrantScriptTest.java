@@ -19,7 +19,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A subject names a redirected order and its old account, and has a grant on neither. */
 final class RedirectGrantScriptTest {
@@ -38,7 +37,6 @@ final class RedirectGrantScriptTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void revealsNoRedirectToAnotherSubjectWithTheHomeKeyOfTheOrder() {
     assertThat(listRevealedRedirects(/* homeKeyOffset= */ 0)).isEmpty();
   }

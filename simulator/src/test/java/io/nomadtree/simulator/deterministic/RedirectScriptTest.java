@@ -2,6 +2,7 @@ package io.nomadtree.simulator.deterministic;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.client.Bounds;
 import io.nomadtree.client.NodeReference;
 import io.nomadtree.core.NodeId;
@@ -76,28 +77,33 @@ class RedirectScriptTest extends ScriptedTestBase {
     }
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void retryThatAlsoResolvesNewerWorkIsRefused(boolean namesFirstAttempt) {
+  @Test
+  void retryThatAlsoResolvesNewerWorkIsRefused() {
     TransactionId refund = queueRefundBeforeOfficeRedirect(() -> queueRefund(order));
     sync(rep);
     TransactionId newer = queueRefused(_ -> {});
     sync(rep);
 
-    TransactionId retry = queueRawRefundRetry(namesFirstAttempt, refund, newer);
+    TransactionId retry = queueRawRefundRetry(/* namesFirstAttempt= */ true, refund, newer);
 
     assertThat(getVerdict(retry).getGuardFailure()).isEqualTo(GuardFailure.NODE_REDIRECTED);
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void retryOfWorkThatHasSeenTheRedirectCanAlsoResolveOlderWork(boolean namesFirstAttempt) {
+  void onlyARetryThatNamesItsFirstAttemptCanAlsoResolveOlderWork(boolean namesFirstAttempt) {
     TransactionId older = queueRefundBeforeOfficeRedirect(() -> queueRefund(order));
     sync(rep);
     TransactionId refund = queueRefused(_ -> {});
     sync(rep);
 
-    assertCommitted(queueRawRefundRetry(namesFirstAttempt, refund, older));
+    TransactionId retry = queueRawRefundRetry(namesFirstAttempt, refund, older);
+
+    if (namesFirstAttempt) {
+      assertCommitted(retry);
+    } else {
+      assertInvalid(retry, ErrorCode.UNSUPPORTED_VERSION);
+    }
   }
 
   @ParameterizedTest

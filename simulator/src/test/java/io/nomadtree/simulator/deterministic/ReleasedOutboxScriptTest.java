@@ -8,49 +8,51 @@ import io.nomadtree.client.Retry;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.protocol.GuardFailure;
 import io.nomadtree.protocol.TransactionId;
-import java.util.List;
+import io.nomadtree.protocol.VerdictStatus;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Work that observed nothing, as that of SDK 0.1.0, without a conflicting writer. */
 class ReleasedOutboxScriptTest extends ScriptedTestBase {
   @Test
-  void deletesAccountWithQueuedOrder() {
-    queue(tx -> tx.insert(tx.ensure(acme, "orders"), "4711", Map.of("total", 5)));
-
-    assertDeleteCommits();
-  }
-
-  @Test
-  void deletesAccountBehindQueuedMove() {
-    queue(tx -> tx.move(bolt, acme));
-
-    assertDeleteCommits();
-  }
-
-  @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void deletesAccountBehindQueuedFallback() {
-    queue(
-        tx -> {
-          NodeId order = tx.insert(acme, "4711", Map.of("status", "open"));
-          tx.add(bolt, "stock", -1, Bounds.atLeast(0), Fallback.set(order, "status", "backorder"));
-        });
-
-    assertDeleteCommits();
-  }
-
-  @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void editOnALostViewCommits() {
-    BackupOperator.Backup backup = createBackup();
-    share(tx -> tx.insert(west, "cole", Map.of()));
-    queue(tx -> tx.set(acme, "note", "call"));
+  void deleteOfAnUnchangedAccountCommits() {
+    TransactionId delete = queue(tx -> tx.delete(acme));
     rep.removeUnsentObservations();
 
+    assertCommitted(delete);
+  }
+
+  @Test
+  void deleteBehindAQueuedOrderCommitsWithConsent() {
+    queue(tx -> tx.insert(tx.ensure(acme, "orders"), "4711", Map.of("total", 5)));
+
+    assertCommitsOnlyWithConsent(queue(tx -> tx.delete(acme)));
+  }
+
+  @Test
+  void deleteBehindAQueuedMoveCommitsWithConsent() {
+    queue(tx -> tx.move(bolt, acme));
+
+    assertCommitsOnlyWithConsent(queue(tx -> tx.delete(acme)));
+  }
+
+  @Test
+  void mergeCommitsWithConsent() {
+    TransactionId merge = queue(tx -> tx.merge(acme, bolt));
+
+    assertCommitsOnlyWithConsent(merge);
+
+    assertThat(findId("/west/acme")).isNull();
+  }
+
+  @Test
+  void editOnALostViewCommitsWithConsent() {
+    BackupOperator.Backup backup = createBackup();
+    share(tx -> tx.insert(west, "cole", Map.of()));
+    TransactionId edit = queue(tx -> tx.set(acme, "note", "call"));
     restoreBackup(backup);
-    List.of(office, rep, rep).forEach(this::sync);
+
+    assertCommitsOnlyWithConsent(edit);
 
     assertThat(getNode("/west/acme").fields()).containsKey("note");
   }
@@ -93,9 +95,13 @@ class ReleasedOutboxScriptTest extends ScriptedTestBase {
     return queueRetry(retry);
   }
 
-  private void assertDeleteCommits() {
-    TransactionId delete = queue(tx -> tx.delete(acme));
+  private void assertCommitsOnlyWithConsent(TransactionId id) {
     rep.removeUnsentObservations();
-    assertCommitted(delete);
+    assertThat(getVerdict(id).getStatus()).isNotEqualTo(VerdictStatus.COMMITTED);
+    Retry retry = createRetry(id);
+
+    retry.consent(rep.getDevice().previewRetry(retry).getFirst());
+
+    assertCommitted(queueRetry(retry));
   }
 }
