@@ -435,7 +435,9 @@ class MergeScriptTest extends ScriptedTestBase {
 
   @Test
   void refusesRepointOverOwnForwardedAdd() {
-    TransactionId merge = commit(office, tx -> tx.merge(west, east)); commit(office, tx -> tx.merge(bolt, NodeId.ROOT)); queue(tx -> tx.add(west, "count", 3));
+    TransactionId merge = commit(office, tx -> tx.merge(west, east));
+    commit(office, tx -> tx.merge(bolt, NodeId.ROOT));
+    queue(tx -> tx.add(west, "count", 3));
     TransactionId read =
         queue(
             tx -> {

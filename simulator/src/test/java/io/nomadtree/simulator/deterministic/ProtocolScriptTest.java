@@ -240,7 +240,6 @@ class ProtocolScriptTest extends ScriptedTestBase {
     assertThat(outcomes).hasSize(2);
   }
 
-
   /** Syncs {@code rival} and, {@code leadMillis} later, the rep, on slow disks. */
   private void race(SimulatedDevice rival, int leadMillis) {
     simulation.getNodes().forEach(node -> node.setSchedulerDelay("raft-log", 20));

@@ -2,11 +2,11 @@ package io.nomadtree.simulator.deterministic;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.client.Bounds;
 import io.nomadtree.client.NodeReference;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Resolutions;
+import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.GuardFailure;
 import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.server.auth.Principal;
