@@ -20,6 +20,7 @@ import java.util.function.Supplier;
 public final class MemoryObjectStore {
   private final Simulation simulation;
   private final NavigableMap<String, ByteString> objects = new TreeMap<>();
+  private final NavigableMap<String, ByteString> deletedObjects = new TreeMap<>();
   private boolean isDown;
   private int failurePercent;
   private int maxDelayMillis = 5;
@@ -41,6 +42,11 @@ public final class MemoryObjectStore {
   /** Returns the objects by name, which a test can change. */
   public NavigableMap<String, ByteString> getObjects() {
     return objects;
+  }
+
+  /** Returns what clients have deleted, by name. */
+  public NavigableMap<String, ByteString> getDeletedObjects() {
+    return deletedObjects;
   }
 
   /** While the store is down, each request fails without effect. */
@@ -101,7 +107,12 @@ public final class MemoryObjectStore {
     @Override
     public CompletableFuture<Void> deleteObject(String name) {
       ObjectNames.checkName(name);
-      return sendRequest(() -> objects.remove(name)).thenAccept(_ -> {});
+      return sendRequest(
+              () ->
+                  objects.containsKey(name)
+                      ? deletedObjects.putIfAbsent(name, objects.remove(name))
+                      : null)
+          .thenAccept(_ -> {});
     }
 
     private <T> CompletableFuture<T> sendRequest(Supplier<T> action) {

@@ -34,6 +34,7 @@ public final class SimulatedProcess implements Environment, Transport {
   private final long monotonicOriginMillis;
   private final Map<Channel, Receiver> receivers = new EnumMap<>(Channel.class);
   private long bulkDelayMillis;
+  private long commitDelayMillis;
   private boolean isWarmingUp;
   private final List<Runnable> heldTasks = new ArrayList<>();
   private boolean isPaused;
@@ -123,7 +124,7 @@ public final class SimulatedProcess implements Environment, Transport {
 
   @Override
   public Executor getCommitPool() {
-    return task -> scheduleTask(task, drawDelayMicros(200));
+    return task -> scheduleTask(task, 1000 * commitDelayMillis + drawDelayMicros(200));
   }
 
   @Override
@@ -134,6 +135,11 @@ public final class SimulatedProcess implements Environment, Transport {
   /** Adds to the time for which later tasks of the bulk pool wait, as on a saturated node. */
   public void setBulkDelay(long delayMillis) {
     bulkDelayMillis = delayMillis;
+  }
+
+  /** As {@link #setBulkDelay}, for the commit pool. */
+  public void setCommitDelay(long delayMillis) {
+    commitDelayMillis = delayMillis;
   }
 
   @Override

@@ -36,12 +36,12 @@ final class ArchiveChecker {
 
   private final Simulation simulation;
   private final SimulatedCluster cluster;
-  private final NavigableMap<String, ByteString> objects;
+  private final MemoryObjectStore store;
 
   ArchiveChecker(Simulation simulation, SimulatedCluster cluster, MemoryObjectStore store) {
     this.simulation = simulation;
     this.cluster = cluster;
-    objects = store.getObjects();
+    this.store = store;
   }
 
   /** Runs until every shard has a leader with an empty queue, and a manifest covers its entries. */
@@ -193,8 +193,12 @@ final class ArchiveChecker {
     return entriesByShard;
   }
 
+  /** Includes those that the retention has deleted. */
   private Map<String, ByteString> selectObjects(String directory) {
-    return objects.subMap(directory, directory + Character.MAX_VALUE);
+    String end = directory + Character.MAX_VALUE;
+    Map<String, ByteString> objects = new TreeMap<>(store.getObjects().subMap(directory, end));
+    objects.putAll(store.getDeletedObjects().subMap(directory, end));
+    return objects;
   }
 
   private List<Verdict> listStoredVerdicts() {

@@ -47,6 +47,25 @@ final class ArchiveScriptTest extends ArchiveTestBase {
   }
 
   @Test
+  void coversACommitThatIsStillEvaluatedWhenTheRoundBegins() {
+    checker.awaitCaughtUp();
+    store.setMaxDelayMillis(0);
+    int leaderNodeId = getNode().getReadServices().router().findLeaderNodeId(2);
+    simulation.getNode(leaderNodeId).getProcess().setCommitDelay(100);
+    SimulatedDevice rep = reps.get(1);
+
+    for (int i = 0; i < 10; i++) {
+      queueInsert(rep);
+      rep.startSync(0);
+      while (rep.isSyncing()) {
+        holdReply();
+      }
+    }
+
+    checker.checkArchive();
+  }
+
+  @Test
   void writesNothingWhileIdle() {
     reps.forEach(this::commit);
     checker.awaitCaughtUp();
