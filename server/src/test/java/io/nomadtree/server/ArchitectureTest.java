@@ -1,24 +1,69 @@
 package io.nomadtree.server;
 
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
-import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.domain.JavaPackage;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import io.nomadtree.server.runtime.Environment;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.Executors;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 
 class ArchitectureTest {
+  private static final String SERVER_PACKAGE = "io.nomadtree.server";
+  private static final Pattern CODE_SPAN = Pattern.compile("`(\\w+)`");
   private static final JavaClasses CLASSES =
       new ClassFileImporter()
           .withImportOption(new ImportOption.DoNotIncludeTests())
-          .importPackages("io.nomadtree.server");
+          .importPackages(SERVER_PACKAGE);
 
   @Test
-  void packagesHaveNoCycles() {
-    slices().matching("io.nomadtree.server.(*)..").should().beFreeOfCycles().check(CLASSES);
+  void packagesDependOnlyOnThoseThatTheManualListsAfterThem() throws IOException {
+    List<String> packageNames = readDocumentedPackageNames();
+    assertThat(CLASSES.getPackage(SERVER_PACKAGE).getSubpackages())
+        .map(JavaPackage::getRelativeName)
+        .filteredOn(name -> !name.equals("proto"))
+        .containsExactlyInAnyOrderElementsOf(packageNames);
+
+    List<String> patterns =
+        packageNames.stream().map(name -> SERVER_PACKAGE + "." + name + "..").toList();
+    for (int index = 1; index < patterns.size(); index++) {
+      noClasses()
+          .that()
+          .resideInAPackage(patterns.get(index))
+          .should()
+          .dependOnClassesThat()
+          .resideInAnyPackage(patterns.subList(0, index).toArray(String[]::new))
+          .check(CLASSES);
+    }
+  }
+
+  /** Returns the names in the first column of the table of packages, in their order. */
+  private static List<String> readDocumentedPackageNames() throws IOException {
+    return Files.readAllLines(Path.of("../docs/architecture.md")).stream()
+        .dropWhile(line -> !line.startsWith("| Package |"))
+        .takeWhile(line -> line.startsWith("|"))
+        .flatMap(line -> CODE_SPAN.matcher(line.substring(0, line.indexOf('|', 1))).results())
+        .map(match -> match.group(1))
+        .toList();
+  }
+
+  @Test
+  void onlyReplicationUsesMicroRaft() {
+    noClasses()
+        .that()
+        .resideOutsideOfPackage("..server.replication..")
+        .should()
+        .dependOnClassesThat()
+        .resideInAPackage("io.microraft..")
+        .check(CLASSES);
   }
 
   @Test
@@ -47,6 +92,9 @@ class ArchitectureTest {
     noClasses()
         .that()
         .resideInAnyPackage(
+            "..archive..",
+            "..retry..",
+            "..migration..",
             "..backup..",
             "..commit..",
             "..download..",
