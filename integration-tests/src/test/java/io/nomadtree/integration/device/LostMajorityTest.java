@@ -84,6 +84,7 @@ class LostMajorityTest extends RestoreTestBase {
     startShop(ClusterOrigin.EMPTY, 1);
     Path archive = clusterDirectory.resolve("archive");
     JsonDevice rep = reps.getFirst();
+    rep.sync();
     rep.commit("{'op':'set','node':'/stock','field':'available','value':999}");
     TransactionRecord mistake = listTransactions().getLast();
     reps.forEach(this::commitOrders);

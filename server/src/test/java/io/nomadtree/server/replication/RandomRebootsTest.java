@@ -40,6 +40,7 @@ class RandomRebootsTest {
     private final MovingGroup group;
     private final SimulatedNode node;
     private final List<MemoryStorageEngine> copies = new ArrayList<>();
+    private boolean hasMoved;
 
     Scenario(long seed) {
       simulation = new Simulation(seed);
@@ -55,7 +56,7 @@ class RandomRebootsTest {
 
     void run() {
       simulation.runFor(3000);
-      // No other node loses data, so the group can always recover.
+      // No other node loses data.
       Set<Fault> faults =
           random.nextBoolean()
               ? Set.of()
@@ -74,10 +75,21 @@ class RandomRebootsTest {
       injector.stop();
       simulation.runFor(2000);
       simulation.getNodes().forEach(SimulatedNode::start);
-      simulation.runUntil(
-          "the group to reach " + group.getTargets(),
-          SimulatedCluster.TIMEOUT_MILLIS,
-          group::hasConverged);
+      long deadlineMillis = simulation.getNowMillis() + SimulatedCluster.TIMEOUT_MILLIS;
+      while (!group.hasConverged() && simulation.getNowMillis() < deadlineMillis) {
+        simulation.runFor(100);
+      }
+      assertThat(group.hasConverged() || hasLostMajority())
+          .as("the group has reached %s", group.getTargets())
+          .isTrue();
+    }
+
+    /** A new voter counts as empty until it has caught up, so node 1 can be the second loss. */
+    private boolean hasLostMajority() {
+      return hasMoved
+          && group.getLiveReplicas().stream()
+              .anyMatch(
+                  replica -> replica.getStatus().waitingFor().startsWith("the data of nodes [1, "));
     }
 
     private void runPhase() {
@@ -88,6 +100,7 @@ class RandomRebootsTest {
           List<Integer> targets = new ArrayList<>(peerNodeIds.subList(0, replicaCount - 1));
           targets.add(random.nextInt(replicaCount), node.getNodeId());
           group.moveTo(targets);
+          hasMoved = true;
         }
         case 1 -> {
           SimulatedNode peer = simulation.getNode(peerNodeIds.getFirst());
