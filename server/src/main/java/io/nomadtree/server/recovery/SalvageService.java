@@ -109,22 +109,23 @@ public record SalvageService(
 
   private CompletableFuture<SalvageResponse> readPage(ReadReplica request) {
     KeyRange range = new KeyRange(request.getFirstKey(), request.getLastKey());
+    if (request.hasUnappliedChunks()) {
+      return replication.inspectReplica(
+          request.getShardId(), view -> readUnappliedChunks(checkHalted(view, request), range));
+    }
     return replication
-        .inspectReplica(
-            request.getShardId(),
-            view -> {
-              if (!view.isHalted() || view.appliedIndex() != request.getAppliedIndex()) {
-                throw new NomadtreeException(
-                    ErrorCode.MALFORMED,
-                    "the replica of shard %d on node %d is not halted at applied_index=%d; run the command again"
-                        .formatted(request.getShardId(), nodeId, request.getAppliedIndex()));
-              }
-              return request.hasUnappliedChunks()
-                  ? CompletableFuture.completedFuture(readUnappliedChunks(view, range))
-                  : CompletableFuture.supplyAsync(
-                      () -> readStore(view.store(), range, request), bulkPool);
-            })
-        .thenCompose(page -> page);
+        .inspectReplica(request.getShardId(), view -> checkHalted(view, request).store())
+        .thenApplyAsync(store -> readStore(store, range, request), bulkPool);
+  }
+
+  private ReplicaView checkHalted(ReplicaView view, ReadReplica request) {
+    if (!view.isHalted() || view.appliedIndex() != request.getAppliedIndex()) {
+      throw new NomadtreeException(
+          ErrorCode.MALFORMED,
+          "the replica of shard %d on node %d is not halted at applied_index=%d; run the command again"
+              .formatted(request.getShardId(), nodeId, request.getAppliedIndex()));
+    }
+    return view;
   }
 
   private static SalvageResponse readStore(
