@@ -44,17 +44,16 @@ class ReleasedOutboxTest extends RestoreTestBase {
             entry("forwarded", "committed"),
             entry("reassigned", "committed"),
             entry("backorder", "committed"),
-            entry("line-removed", "committed"),
+            entry("line-removed", "UNSEEN_CHANGE"),
             entry("edit", "committed"),
             entry("contested-edit", "VALUE_CHANGED"),
-            entry("delete", "committed"),
+            entry("delete", "UNSEEN_CHANGE"),
             entry("contested-delete", "UNSEEN_CHANGE"),
-            entry("merge", "committed"),
-            entry("merge-with-copy", "UNSUPPORTED_VERSION"),
+            entry("merge", "UNSEEN_CHANGE"),
+            entry("merge-with-copy", "UNSEEN_CHANGE"),
             entry("after-merges", "committed"));
     JsonDevice office = openDevice("office");
-    assertThat(office.getChildNames("/west/acme/orders"))
-        .containsExactly("corrected", "retried", "twin-old");
+    assertThat(office.getChildNames("/west/acme/orders")).containsExactly("corrected", "retried");
     assertThat(office.getChildNames("/west/dale/orders"))
         .containsExactly("after-merges", "backorder", "during-sync", "inherited-base");
     assertThat(office.getChildNames("/west/cole/orders")).containsExactly("forwarded");
@@ -65,8 +64,11 @@ class ReleasedOutboxTest extends RestoreTestBase {
     assertThat(office.getField("/west/dale/orders/backorder/line", "backorder")).isEqualTo("true");
 
     // What could not be proved safe commits with a person's consent.
-    retryWithConsent(ids.get("merge-with-copy"));
+    for (String key : List.of("line-removed", "delete", "merge", "merge-with-copy")) {
+      retryWithConsent(ids.get(key));
+    }
     office.sync();
+    assertThat(office.getChildNames("/west/acme/orders")).contains("twin-old");
     assertThat(office.getChildNames("/west/acme/orders/corrected")).isEmpty();
     assertThat(office.getChildNames("/west/dale/orders")).contains("copy-old");
     assertThat(office.getField("/west/dale/totals", "count")).isEqualTo("3");

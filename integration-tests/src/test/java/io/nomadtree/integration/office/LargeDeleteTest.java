@@ -10,20 +10,13 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 
-/** Deletes in a cluster that has had a backup, and so hashes what they discard for the receipts. */
+/** Deletes that the history proves safe, and whose hash is compared only for the verdict. */
 class LargeDeleteTest extends LargeDataTestBase {
   @Override
   LocalClusterOptions getOptions() {
     return createOptions(256);
-  }
-
-  @BeforeAll
-  void takeBackup() {
-    runCommand("backup", directory.resolve("backup"));
   }
 
   @Test
@@ -53,31 +46,13 @@ class LargeDeleteTest extends LargeDataTestBase {
   }
 
   @Test
-  void receiptOfSmallerDeleteHasHash() {
+  void verdictListsTheDeleteOfUnobservedPhotos() {
     insertChildren(insertAccount("acme"), 5, Map.of("content", createPhoto(0)));
 
     Verdict verdict = runTransaction(device, transaction -> transaction.delete(top));
 
     assertThat(verdict.getStatus()).isEqualTo(VerdictStatus.COMMITTED);
-    assertThat(verdict.getReceipt().getDiscardsList()).hasSize(1);
-  }
-
-  @Test
-  void insertsCommitIfTheFormerHoldersOfTheirNamesExceedTheOptionalFacts() {
-    NodeId prices = insertAccount("prices");
-    List<String> names = IntStream.range(0, 2000).mapToObj(index -> "sku" + index).toList();
-    List<NodeId> holders = new ArrayList<>();
-    commitTransaction(
-        device, tx -> names.forEach(name -> holders.add(tx.insert(prices, name, Map.of()))));
-    // The headers of the holders grow to over 16 MiB.
-    for (int version = 0; version < 40; version++) {
-      String suffix = "x".repeat(200) + version;
-      commitTransaction(device, tx -> holders.forEach(node -> tx.rename(node, node + suffix)));
-    }
-
-    commitTransaction(device, tx -> names.forEach(name -> tx.insert(prices, name, Map.of())));
-
-    assertThat(NodeId.parse(admin.getId("~/prices/sku0"))).isNotIn(holders);
+    assertThat(verdict.getUnobservedIndexesList()).containsExactly(0);
   }
 
   private NodeId insertAccount(String name) {

@@ -234,9 +234,13 @@ record DiscardGuard(
         wasCreated ? author.findOwnEnsure(parent, base) : null);
   }
 
-  private static Predicate<NodeId> createListedTest(Observed observed) {
-    Set<ByteString> listed =
-        new HashSet<>(observed.hash().isEmpty() ? List.of() : observed.nodes());
+  /** A delete without a hash lists the nodes that its own transaction has placed. */
+  private Predicate<NodeId> createListedTest(Observed observed) {
+    if (observed.hash().isEmpty()) {
+      long timestamp = chain.getCurrent().timestamp;
+      return node -> chain.findLastCommitted(Fact.ofParent(node), timestamp - 1, _ -> true) != null;
+    }
+    Set<ByteString> listed = new HashSet<>(observed.nodes());
     return node -> listed.contains(node.toBytes());
   }
 

@@ -136,6 +136,7 @@ class RetentionScriptTest extends ScriptedTestBase {
     BackupOperator.Backup backup = createBackup();
     share(tx -> tx.set(acme, "phone", "3"));
     TransactionId draft = queue(tx -> tx.delete(tx.insert(acme, "draft", Map.of())));
+    rep.removeUnsentObservations();
     restoreBackup(backup);
 
     assertCommitted(draft);
