@@ -60,6 +60,10 @@ groups:
         expr: time() - nomadtree_shard_oldest_pin_timestamp_seconds > 45 * 86400
         labels: {severity: warning}
         annotations: {summary: "A device on shard {{ $labels.shard }} holds over 45 days of history"}
+      - alert: OldGrantInUse
+        expr: time() - nomadtree_shard_old_grant_commit_timestamp_seconds < 86400
+        labels: {severity: warning}
+        annotations: {summary: "A device on shard {{ $labels.shard }} commits under grants that it had over a week ago"}
       - alert: DiskAlmostFull
         expr: nomadtree_disk_available_bytes / nomadtree_disk_size_bytes < 0.2
         for: 5m

@@ -1,4 +1,4 @@
-# A `copyOf` rule confirms a guessed value (open)
+# A `copyOf` rule confirms a guessed value
 
 Found by a model's review, and reproduced in the simulation.
 
@@ -20,3 +20,8 @@ timestamp by the grants of the device's pin, also for retries and resends.
 ## Test
 
 `RuleScriptTest.copyRuleConfirmsNoGuessOfAPriceOutsideTheGrants` is expected to fail.
+
+## Fix in 0.4.0
+
+Before it compares, the rule requires a read grant on the source's path at the compared timestamp, from the token or from the grants that the pin recorded for the base.
+The present path would need locks on the price list's ancestors for each order. `CopyRuleGrantScriptTest` replaces the test above. Its cost was not measured.

@@ -32,3 +32,14 @@ below a path. No index leads from a transaction to its nodes, and the last case 
 `resendReturnsAPrunedUnnamedNodeWithSpreadPlacement` is expected to fail, for the null label.
 
 A second model's testing resent a request with four labels that a cluster of 0.2.0 had pruned. Three had their IDs, and that of an unnamed `spread` node was null.
+
+## In 0.4.0
+
+The null label is impossible to fill: two requests that differ only in a random placement key, or in which node a path selected, leave the same pruned record. The reply lists it in `unknownLabels`.
+
+Every `/v1/transact` also looked up the ID that releases before 0.1.0 derived without the secret, usually on another shard, and failed while that shard was down. Deleting the look-up would commit
+a stored key twice. Those transactions cannot be migrated or even recognized, because their keys are not stored. But the releases that made them indexed the root's partition, so a root without an
+index proves that none exists, and a marker keeps that proof. A cluster whose root partition had grown an index before the upgrade keeps the look-up.
+
+A pruned retry of SDK 0.1.0 had no link to another store's work. Asking all shards at each read would scan all resolutions for any pruned commit, so each shard sends its resolutions once.
+Until that pass has ended, a listing can still have the old answer.

@@ -32,3 +32,5 @@ and the unreleased peer protocol two new fields. Nothing is stored.
 A second model's testing on real processes found that [one shard's outage stopped a revocation](sequence-blocks-revocation.md) on all shards.
 
 `DelayedRequestTest.lateCopyOfDeleteLeavesARecreatedConsumer` shows the late delete without a sequence, and is expected to fail.
+
+**Closed in 0.4.0.** A reinstatement and the delete of a consumer are `MALFORMED` without a sequence. A revocation needs none, so that it works in an emergency with one request.

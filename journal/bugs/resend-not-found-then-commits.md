@@ -1,6 +1,6 @@
 # A resend gets 404, and a delayed earlier copy commits
 
-Open, and shown to have no complete fix. Found by a model's testing of the JSON API.
+Found by a model's testing of the JSON API.
 
 **How it showed.** A copy of a `/v1/transact` request stalled. Its resend got 404, because a path did not exist. Somebody then
 created that path, and the first copy arrived and committed. A client that took the 404 for final would place the order twice.
@@ -27,3 +27,6 @@ A request with `base` has no such race, since every copy resolves its paths in o
 **Tests.** `DelayedRequestTest` has the bug, marked as expected to fail, and the same case with `base`.
 
 A second model's review found that the proof holds. A `sequence` would help only clients that change their requests, and those can send `base`.
+
+**Fixed in 0.4.0,** by giving up step 4. The 404 uploads a placeholder under the key's ID, so the home shard orders it with any other copy. The repair needs a new key, which the
+message says. Storing it as an ordinary invalid transaction would fill the inbox with entries that have no operations, and whose sender already knows.

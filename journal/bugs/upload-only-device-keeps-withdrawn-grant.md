@@ -1,4 +1,4 @@
-# Open: a device that never downloads keeps a withdrawn grant (K29)
+# A device that never downloads keeps a withdrawn grant (K29)
 
 Found by a model's reading.
 
@@ -27,7 +27,15 @@ so a dishonest device would send none either. It was not built.
 
 ## Test
 
-`WithdrawnGrantScriptTest.deniesOrderThatWasSavedAfterAnUploadWithoutTheGrant` is expected to fail.
-`commitsOrderThatWasSavedBeforeAnyReplyWithoutTheGrant` has the same two uploads from a device that could not know of the withdrawal.
+`WithdrawnGrantScriptTest.commitsOrderThatWasSavedBeforeAnyReplyWithoutTheGrant` has the two uploads of run A, from a device that could not know of the withdrawal.
 
 A second model's review found that the proof holds. A limit on the count or age of such work would refuse the orders of run A.
+
+## The report of 0.4.0
+
+`OldGrantDetector` reports a commit under recorded grants whose base is over a week old. It reads the existing index, so a commit costs nothing more. A tablet that really was offline for a week raises it too.
+
+| Option, not built | Why not |
+|---|---|
+| Report stores that upload without downloading | A device can download, ignore the result, and keep its old base |
+| Record in the device's record when it first used such a grant, and report after a day | The record must be reset for an honest rep's next reassignment, and a device can cause each such reset itself |

@@ -480,7 +480,7 @@ test("lists the otherwise writes and the pinning that a retry applies", async ()
 
   await openPage("Inbox");
   const card = page.locator(".refusal", { hasText: "console-arguments" });
-  const text = await card.locator("details").innerText();
+  const text = await card.locator("details").first().innerText();
 
   expect.soft(text).toMatch(/available ≥ 0\s+otherwise\s+set \S+\s+total = 777/);
   expect.soft(text).toMatch(/price = → \S+ \(pinned\)/);
@@ -579,6 +579,33 @@ async function resolveInOffice(
   expect(response.status).toBe(200);
   return (await response.json()) as ResolutionReply;
 }
+
+test("filters the inbox by reason, and skips in bulk after a dry run", async () => {
+  await refuseEdit("bulk");
+  const rep = await openDevice("bulk");
+  await rep.sync({ timeoutMillis: Infinity });
+  await rep.transact((tx) => tx.insert(ROOT_ID, "not-authorized"));
+  await rep.sync({ timeoutMillis: Infinity });
+  await loadAddress("inbox?author=bulk");
+  const cards = page.getByRole("article");
+  await expect.poll(() => cards.count()).toBe(2);
+  await page.getByLabel("Reason").selectOption("VALUE_CHANGED");
+  await page.getByRole("button", { name: "Search" }).click();
+  await expect.poll(() => cards.count()).toBe(1);
+  await cards.getByText("Later changes of its fields").click();
+  await expectText(page.getByLabel("Later changes"), "phone: initial → office");
+
+  await page.getByRole("button", { name: "Retry all without" }).click();
+  await expectText(page.getByLabel("Bulk actions"), "would be committed: 1. Skipped operations: 1");
+  await saveScreenshot("inbox-bulk");
+  expect(await runListing("transactions", "inbox", "--json", "--device", "bulk")).toHaveLength(2);
+  await page.getByRole("button", { name: "Confirm" }).click();
+
+  await expectText(page.getByRole("status"), "were committed: 1.");
+  expect(await runListing("transactions", "inbox", "--json", "--device", "bulk")).toMatchObject([
+    { verdict: { error: { code: "NOT_AUTHORIZED" } } },
+  ]);
+});
 
 test("a repeated search loads the current state again", async () => {
   await refuseEdit("repeated");

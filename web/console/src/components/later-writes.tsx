@@ -7,14 +7,11 @@ import { FieldValue, NodeLink, ReplyState, Timestamp, TransactionLink } from "./
 /** The commits that have changed the fields of failed work since its base, loaded on demand. */
 export function LaterWriteList({ transaction }: { transaction: string }) {
   const [isOpen, setIsOpen] = useState(false);
-  return isOpen ? (
-    <LoadedWrites transaction={transaction} />
-  ) : (
-    <p>
-      <button class="link" onClick={() => setIsOpen(true)}>
-        Show later changes of its fields
-      </button>
-    </p>
+  return (
+    <details onToggle={(event) => setIsOpen(event.currentTarget.open)}>
+      <summary>Later changes of its fields</summary>
+      {isOpen && <LoadedWrites transaction={transaction} />}
+    </details>
   );
 }
 

@@ -188,8 +188,14 @@ public final class PageReader {
       Resolution resolution =
           verdict.getStatus() == VerdictStatus.COMMITTED
               ? null
-              : transactions.loadResolution(verdict.getTransaction());
-      if (resolution != null && resolution.getResolvedBy().getCommitTimestamp() <= timestamp) {
+              : transactions.loadResolutionRecord(verdict.getTransaction());
+      // Without the marker of a waiting retry, a person's retry would not inherit its claim.
+      if (resolution != null
+          && (resolution.hasResolvedBy() || resolution.hasWaitingVerdict())
+          && Math.max(
+                  resolution.getResolvedBy().getCommitTimestamp(),
+                  resolution.getWaitingVerdict().getTimestamp())
+              <= timestamp) {
         copy.addResolutions(resolution);
       }
     }

@@ -109,7 +109,7 @@ final class DecisionEncoder {
     if (waiting != null) {
       TransactionIndexer.addFailedResend(
           getWrites(waiting.marker().getTransaction().getHomeKey()),
-          waiting.marker(),
+          waiting.marker().toBuilder().setWaitingVerdict(outcome.verdict()).build(),
           waiting.firstAttempt());
     }
   }

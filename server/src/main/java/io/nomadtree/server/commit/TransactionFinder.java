@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Searches the transactions whose home is on one shard. It can run on any thread. */
 public final class TransactionFinder {
-  private static final int MAX_PAGE_BYTES = 4 << 20;
+  public static final int MAX_PAGE_BYTES = 4 << 20;
 
   private TransactionFinder() {}
 
@@ -239,6 +239,7 @@ public final class TransactionFinder {
     }
     if (request.getUnresolvedOnly()) {
       addLatestAttempt(store, record);
+      addWaitingAttempt(transactions.loadResolutionRecord(transaction.getId()), record);
     }
     Verdict latestVerdict =
         (record.hasLatestAttempt() ? record.getLatestAttempt() : record).getVerdict();
@@ -248,7 +249,8 @@ public final class TransactionFinder {
     if (request.getUnresolvedOnly() && request.getWithDependencyRedirects()) {
       TransactionRecord.Builder latest =
           record.hasLatestAttempt() ? record.getLatestAttemptBuilder() : record;
-      latest.addAllDependencyRedirects(redirects.listRedirects(latest.getTransaction().getId()));
+      latest.addAllDependencyRedirects(
+          redirects.listRedirects(latest.getVerdict().getTransaction()));
     }
     return (resolution == null ? record : record.setResolution(resolution)).build();
   }
@@ -280,6 +282,19 @@ public final class TransactionFinder {
               .addAllEarlierAttempts(earlierAttempts)
               .setFirstAuthor(
                   latest.getAuthor().equals(entry.getAuthor()) ? "" : entry.getAuthor()));
+    }
+  }
+
+  /**
+   * A resent retry that waits is what further retries must repeat, whichever store has made it. The
+   * record gets only its verdict, because its transaction can be on another shard.
+   */
+  private static void addWaitingAttempt(
+      @Nullable Resolution marker, TransactionRecord.Builder entry) {
+    if (marker != null
+        && marker.getWaitingVerdict().getTimestamp()
+            > entry.getLatestAttempt().getVerdict().getTimestamp()) {
+      entry.setLatestAttempt(TransactionRecord.newBuilder().setVerdict(marker.getWaitingVerdict()));
     }
   }
 

@@ -97,6 +97,10 @@ record ReplicaMetrics(
               "oldest_pin_timestamp_seconds",
               "The Unix time of the oldest device pin, on the leader.",
               ReplicaStatus::getOldestPin),
+          Definition.ofDate(
+              "old_grant_commit_timestamp_seconds",
+              "The Unix time of the last commit under recorded grants on a very old base.",
+              ReplicaStatus::getLastOldGrantCommit),
           Definition.ofArchive(
               "lag_seconds",
               "How long the oldest entry that no manifest covers has waited.",

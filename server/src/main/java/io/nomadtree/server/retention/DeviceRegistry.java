@@ -3,6 +3,7 @@ package io.nomadtree.server.retention;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.protocol.ErrorCode;
+import io.nomadtree.protocol.ReplicaStatus;
 import io.nomadtree.protocol.UpdateDeviceRequest;
 import io.nomadtree.server.commit.Coordinator;
 import io.nomadtree.server.inspection.DeviceLister;
@@ -32,9 +33,12 @@ public final class DeviceRegistry {
   private final Leadership leadership;
   private final ReadGate gate;
   private final Coordinator coordinator;
+  private final OldGrantDetector oldGrants;
   private volatile long oldestPin;
 
-  public DeviceRegistry(Leadership leadership, ReadGate gate, Coordinator coordinator) {
+  public DeviceRegistry(
+      Leadership leadership, ReadGate gate, Coordinator coordinator, RetentionPolicy policy) {
+    oldGrants = new OldGrantDetector(policy);
     this.leadership = leadership;
     this.gate = gate;
     this.coordinator = coordinator;
@@ -68,6 +72,7 @@ public final class DeviceRegistry {
                   ShardKeys.getDevicePrefix(),
                   device -> lowest.accumulateAndGet(getOldestLiveBase(device, request), Math::min));
               oldestPin = lowest.get() == NodeHistory.LATEST ? 0 : lowest.get();
+              oldGrants.scanCommits(leadership.getState().getStore(), request.getFloor());
               return Math.min(lowest.get(), lowestInUse);
             },
             leadership.getEnvironment().getBulkPool());
@@ -93,9 +98,9 @@ public final class DeviceRegistry {
     return gate.proposeHorizon(horizon);
   }
 
-  /** Returns the lowest pin that {@link #getLowestPin} last found, or 0. Thread-safe. */
-  public long getOldestPin() {
-    return oldestPin;
+  /** Adds what {@link #getLowestPin} last found. Thread-safe. */
+  public void describe(ReplicaStatus.Builder status) {
+    status.setOldestPin(oldestPin).setLastOldGrantCommit(oldGrants.getLastCommitTimestamp());
   }
 
   public CompletableFuture<Void> update(UpdateDeviceRequest request) {

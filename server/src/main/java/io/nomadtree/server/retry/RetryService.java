@@ -165,7 +165,6 @@ public final class RetryService {
     Transaction attempt = TransactionStore.parseTransaction(stored);
     if (!leadership.getRange().contains(attempt.getId().getHomeKey())
         || Placeholders.isPlaceholder(attempt)
-        || Resolutions.isDismissal(attempt)
         || transactions.loadResolution(Resolutions.getFirstAttempt(attempt)) != null) {
       return null;
     }

@@ -242,7 +242,7 @@ public final class TransactionStore {
   }
 
   /** Returns the resolution, the marker of a waiting retry, or null. */
-  @Nullable Resolution loadResolutionRecord(TransactionId id) {
+  public @Nullable Resolution loadResolutionRecord(TransactionId id) {
     return Messages.load(Resolution.parser(), store, ShardKeys.getResolutionKey(id));
   }
 }

@@ -249,6 +249,7 @@ public final class NodeCore implements NodeService {
                                   pages.stream().map(ShardResponse::getFind).toList(),
                                   maxCount,
                                   request.getNewestFirst())))
+              .thenCompose(page -> WaitingAttempts.addTransactions(router, page))
               .thenCompose(page -> RetryResolutions.addResolutions(router, page));
         });
   }

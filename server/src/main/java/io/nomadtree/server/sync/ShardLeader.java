@@ -99,7 +99,7 @@ final class ShardLeader {
             shared.evaluationMemory);
     ReadGate gate = new ReadGate(leadership, participant, router);
     scans = new ScanService(leadership, gate, shared.stepCache);
-    devices = new DeviceRegistry(leadership, gate, coordinator);
+    devices = new DeviceRegistry(leadership, gate, coordinator, shared.retention);
     pruner = new Pruner(leadership);
     logMaintainer = new LogMaintainer(leadership, gate);
     hasUnfinishedOverride =
@@ -199,7 +199,8 @@ final class ShardLeader {
     if (hasUnfinishedOverride) {
       status.setWaitingFor(StoredOverride.REMEDY);
     }
-    status.setOldestPin(devices.getOldestPin()).setAwaitsRestore(backups.awaitsRestore());
+    devices.describe(status);
+    status.setAwaitsRestore(backups.awaitsRestore());
   }
 
   /**

@@ -20,6 +20,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The server's retries of waiting work, whose devices do not sync again. */
 class ServerRetryScriptTest extends ScriptedTestBase {
@@ -162,6 +163,38 @@ class ServerRetryScriptTest extends ScriptedTestBase {
     simulation.runFor(MAX_BACKOFF_MILLIS);
 
     assertThat(listRetries(order)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void entryShowsAnotherStoresWaitingRetryAlsoAfterAFurtherRestore(int homeShardId) {
+    SimulatedDevice clerk = addDeviceOnShard(homeShardId);
+    SimulatedDevice depot = addDevice(Principal.createAdministrator("depot"));
+    commit(office, tx -> tx.add(bolt, "stock", -10));
+    TransactionId sale = queue(tx -> tx.add(bolt, "stock", -10, Bounds.atLeast(0)));
+    sync(rep);
+    BackupOperator.Backup withRefusal = createBackup();
+    commit(depot, tx -> tx.add(bolt, "stock", 10));
+    TransactionId retry = clerk.getDevice().retry(createRetry(sale)).getFirst().id();
+    sync(clerk);
+    restoreBackup(withRefusal);
+    sync(clerk);
+    assertWaitingAttempt(retry);
+
+    restoreBackup(createBackup());
+
+    assertWaitingAttempt(retry);
+  }
+
+  private void assertWaitingAttempt(TransactionId expected) {
+    FindTransactionsRequest request =
+        FindTransactionsRequest.newBuilder().setUnresolvedOnly(true).setReason("BASE_LOST").build();
+    assertThat(
+            cluster
+                .call((node, operator) -> node.findTransactions(operator, request))
+                .getRecordsList())
+        .extracting(entry -> entry.getLatestAttempt().getTransaction().getId())
+        .containsExactly(expected);
   }
 
   @Test

@@ -6,6 +6,7 @@ import io.nomadtree.client.TransactionBuilder;
 import io.nomadtree.client.sync.SyncSession;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.protocol.ErrorCode;
+import io.nomadtree.protocol.ReplicaStatus;
 import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.protocol.UpdateDeviceRequest;
 import io.nomadtree.server.auth.Principal;
@@ -16,7 +17,8 @@ import java.util.Map;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a device can still commit after its grant was withdrawn, or its pin has ended. */
 class WithdrawnGrantScriptTest extends ScriptedTestBase {
@@ -30,14 +32,20 @@ class WithdrawnGrantScriptTest extends ScriptedTestBase {
     restrictRepToWest();
   }
 
-  @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void deniesOrderThatWasSavedAfterAnUploadWithoutTheGrant() {
-    withdrawWest();
-    queue(tx -> tx.insert(acme, "1", Map.of()));
+  /** The threshold is 7/30 of the retention period, which is 233 ms here. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void reportsAnOldBaseOnlyIfItsWorkNeededAWithdrawnGrant(boolean isWithdrawn) {
+    if (isWithdrawn) {
+      withdrawWest();
+    }
+    simulation.runFor(1000);
+    TransactionId order = queue(tx -> tx.insert(acme, "1", Map.of()));
     upload(rep);
+    simulation.runFor(5000);
 
-    assertInvalid(queue(tx -> tx.insert(acme, "2", Map.of())), ErrorCode.NOT_AUTHORIZED);
+    assertThat(cluster.getReplicas().stream().mapToLong(ReplicaStatus::getLastOldGrantCommit).max())
+        .hasValue(isWithdrawn ? rep.getDevice().findVerdict(order).getTimestamp() : 0);
   }
 
   @Test
