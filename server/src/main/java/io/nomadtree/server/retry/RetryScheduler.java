@@ -59,7 +59,7 @@ final class RetryScheduler {
     long startMillis = monotonicMillis.getAsLong();
     Futures.onComplete(
         pass.get(),
-        scheduler::execute,
+        scheduler,
         commitCount -> {
           if (commitCount > 0) {
             LOGGER.info("Committed {} transactions that had waited after a restore", commitCount);
