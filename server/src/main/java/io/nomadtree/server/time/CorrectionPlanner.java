@@ -40,6 +40,9 @@ public final class CorrectionPlanner {
     if (step != null && step.timestamp() > logged.getCountedThrough()) {
       return Optional.of(planStep(logged, step));
     }
+    // The correction of a step back then begins above the step, also on an idle cluster, and if
+    // another leader has logged the step.
+    time.observeTimestamp(logged.getCountedThrough());
     if (!time.needsCorrection()) {
       return Optional.empty();
     }
@@ -53,8 +56,7 @@ public final class CorrectionPlanner {
 
   private Plan planStep(ClockSteps logged, ClusterTime.Step step) {
     ClockSteps.Builder steps = ClockSteps.newBuilder().setCountedThrough(step.maxTimestamp());
-    // Even on an idle cluster, the correction of a step back then begins above the step.
-    time.observeTimestamp(step.maxTimestamp());
+
     for (ClockSteps.Step earlier : logged.getStepsList()) {
       long totalMillis = earlier.getTotalMillis() + step.deltaMillis();
       if (Math.abs(totalMillis) <= ClusterTime.MAX_LEAD_MILLIS) {

@@ -6,6 +6,7 @@ import io.nomadtree.protocol.ReplicaStatus;
 import io.nomadtree.server.proto.ScanRequest;
 import io.nomadtree.server.proto.ShardRequest;
 import io.nomadtree.server.proto.ShardResponse;
+import io.nomadtree.server.rpc.ShardMap;
 import io.nomadtree.server.rpc.ShardRouter;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -31,10 +32,11 @@ class LeaderClockScriptTest extends ScriptedTestBase {
             .findNode(cluster.getUrls().get(leader.getLeaderNodeId() - 1))
             .getReadServices()
             .router();
-    simulation.await(router.call(1, request.clone()), 1000);
+    ShardMap.Shard shard = router.getShardMap().getShard(1);
+    simulation.await(router.call(shard, request.clone()), 1000);
 
     simulation.getNetwork().isolate(leader.getLeaderNodeId());
-    CompletableFuture<ShardResponse> response = router.call(1, request);
+    CompletableFuture<ShardResponse> response = router.call(shard, request);
     simulation.runFor(60_000);
     simulation.getNetwork().heal();
 
