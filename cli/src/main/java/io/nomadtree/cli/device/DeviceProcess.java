@@ -3,11 +3,14 @@ package io.nomadtree.cli.device;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.nomadtree.client.Device;
 import io.nomadtree.client.RetryConflictException;
+import io.nomadtree.client.store.SaveOutcomeUnknownException;
 import io.nomadtree.client.store.StoreException;
 import io.nomadtree.core.NomadtreeException;
+import io.nomadtree.core.TransactionIds;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.server.json.Json;
 import io.nomadtree.server.json.RetryConflictJson;
@@ -76,6 +79,11 @@ public final class DeviceProcess {
           .withObjectProperty("error")
           .putArray("conflicts")
           .addAll(RetryConflictJson.formatAll(e.getConflicts()));
+      return Json.format(reply);
+    } catch (SaveOutcomeUnknownException e) {
+      ObjectNode reply = createError("SAVE_OUTCOME_UNKNOWN", Failures.describe(e));
+      ArrayNode ids = reply.withObjectProperty("error").putArray("transactions");
+      e.getTransactionIds().forEach(id -> ids.add(TransactionIds.format(id)));
       return Json.format(reply);
     } catch (RuntimeException e) {
       String code =

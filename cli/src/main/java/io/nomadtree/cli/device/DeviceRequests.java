@@ -129,7 +129,8 @@ final class DeviceRequests {
             device.getPendingTransactions().stream()
                 .map(TransactionJson::formatTransaction)
                 .toList());
-    return reply;
+    int unverifiedCount = device.getUnverifiedTransactions().size();
+    return unverifiedCount == 0 ? reply : reply.put("unverifiedCount", unverifiedCount);
   }
 
   private ObjectNode findVerdict(Arguments request) {

@@ -16,7 +16,7 @@ public final class SaveOutcomeUnknownException extends StoreException {
 
   private final TransactionId[] transactionIds;
 
-  SaveOutcomeUnknownException(List<TransactionId> transactionIds, StoreException cause) {
+  public SaveOutcomeUnknownException(List<TransactionId> transactionIds, StoreException cause) {
     super(
         cause.getKind(),
         "transaction "

@@ -69,6 +69,8 @@ class StoreUpgradeTest {
       device.transact(tx -> tx.insert(NodeId.ROOT, "", Map.of()));
 
       assertThat(device.getUnverifiedTransactions()).hasSize(1).isEqualTo(earlier);
+      assertThat(new JsonDevice(device, "").execute("{'command':'pending'}").get("unverifiedCount"))
+          .hasToString("1");
       assertThat(reopened.readState().getCursor()).isNotEmpty();
     }
   }
