@@ -5,16 +5,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.nomadtree.integration.commands.CommandResult;
 import io.nomadtree.server.cluster.ClusterOrigin;
 import io.nomadtree.server.cluster.JsonClient;
 import io.nomadtree.server.cluster.LocalClusterOptions;
 import io.nomadtree.server.json.Json;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A consumer reads the feed of a restored older backup, and then the newer backup is restored. */
 class FeedRestoreTest extends RestoreTestBase {
@@ -36,12 +37,15 @@ class FeedRestoreTest extends RestoreTestBase {
     newerBackup = createBackup("newer");
     restoreCluster(olderBackup, LAYOUT);
     rep.syncCommit();
-    olderTimestamp = readFeed("consumer", "erp").get("lostAfter").asText();
+    olderTimestamp =
+        JsonDevice.parse(Files.readString(olderBackup.resolve("manifest.json")))
+            .get("timestamp")
+            .asText();
   }
 
   @Test
   void continuesACursorOfAnAbandonedEpochAtTheOlderBackup() throws Exception {
-    JsonNode page = readFeed("consumer", "erp");
+    JsonNode page = readFeed("from", olderTimestamp);
     acknowledgePage(page);
     restoreCluster(newerBackup, LAYOUT);
 
@@ -78,12 +82,24 @@ class FeedRestoreTest extends RestoreTestBase {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void repeatsTheOrderToAConsumerThatKeepsNoCursor() throws Exception {
-    acknowledgePage(readFeed("consumer", "erp"));
+  void refusesAConsumerThatKeepsNoCursorUntilItNamesItsStart() throws Exception {
+    acknowledgePage(readFeed("from", olderTimestamp));
     restoreCluster(newerBackup, LAYOUT);
 
-    assertThat(listFirstAttempts(readFeed("consumer", "erp"))).containsExactly(order);
+    assertThatThrownBy(() -> readFeed("consumer", "erp"))
+        .hasMessageContaining("can have read a history that a restore has left out");
+    assertThat(
+            CommandResult.runCommand(
+                    "feed",
+                    "--consumer",
+                    "erp",
+                    "--from",
+                    olderTimestamp,
+                    "--cluster",
+                    clusterDirectory)
+                .assertSuccess())
+        .contains(order);
+    assertThat(readFeed("consumer", "erp").get("events")).isEmpty();
   }
 
   private JsonClient createApi() throws Exception {

@@ -166,17 +166,21 @@ public final class ArchiveGate {
     if (result.isDone()) {
       return;
     }
+    Runnable retry =
+        () -> router.getScheduler().schedule(() -> sendUntilDone(request, result), RETRY_DELAY_MILLIS);
     Futures.onComplete(
         request.get(),
         Runnable::run,
         response -> {
+          // The base of a small cluster ends within the timeout.
+          if (response.getNeedsBase()) {
+            retry.run();
+            return;
+          }
           isDegraded = false;
           recordResponse(response);
-          result.complete(!response.getNeedsBase());
+          result.complete(true);
         },
-        _ ->
-            router
-                .getScheduler()
-                .schedule(() -> sendUntilDone(request, result), RETRY_DELAY_MILLIS));
+        _ -> retry.run());
   }
 }

@@ -84,6 +84,7 @@ public final class ClusterClock {
   private final Environment environment;
   private final ClusterTime time;
   private final EpochCache epochCache;
+  private final LostHistory lostHistory;
   private final Map<Integer, Prober> probers = new ConcurrentHashMap<>();
   private final AtomicLong highestObserved = new AtomicLong();
 
@@ -92,6 +93,7 @@ public final class ClusterClock {
     this.environment = environment;
     this.time = time;
     epochCache = new EpochCache(router);
+    lostHistory = new LostHistory(router);
   }
 
   /** Returns the epochs that give timestamps their meaning. Only the first call asks the shards. */
@@ -215,13 +217,10 @@ public final class ClusterClock {
   /** Completes with {@code timestamp}, or fails if that is in the future or a restore lost it. */
   public CompletableFuture<Long> requirePast(long timestamp) {
     return confirmPast(timestamp)
-        .thenCombine(
-            getEpochs(),
-            (knownPast, epochs) -> {
-              checkPast(timestamp, knownPast);
-              epochs.checkNotLost(timestamp);
-              return timestamp;
-            });
+        .thenAccept(knownPast -> checkPast(timestamp, knownPast))
+        .thenCompose(_ -> getEpochs())
+        .thenCompose(epochs -> lostHistory.checkNotLost(epochs, timestamp))
+        .thenApply(_ -> timestamp);
   }
 
   /** Throws if {@code timestamp} is above {@code knownPast}, a result of {@link #confirmPast}. */

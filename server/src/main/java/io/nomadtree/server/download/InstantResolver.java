@@ -45,7 +45,7 @@ record InstantResolver(ShardRouter router, ClusterTime time) {
     Optional<TimeCorrection> clockReturn = timeline.findReturn(timestamp);
     long returnTimestamp = clockReturn.map(TimeCorrection::getFirstTimestamp).orElse(0L);
     return findNextVerdictTimestamp(
-            clockReturn.map(TimeCorrection::getStepTimestamp).orElse(timestamp))
+            router, clockReturn.map(TimeCorrection::getStepTimestamp).orElse(timestamp))
         .thenApply(
             next -> {
               if (next.isPresent()
@@ -64,7 +64,8 @@ record InstantResolver(ShardRouter router, ClusterTime time) {
             });
   }
 
-  private CompletableFuture<OptionalLong> findNextVerdictTimestamp(long timestamp) {
+  static CompletableFuture<OptionalLong> findNextVerdictTimestamp(
+      ShardRouter router, long timestamp) {
     FindTransactionsRequest.Builder find =
         FindTransactionsRequest.newBuilder().setAfterTimestamp(timestamp).setMaxRecordCount(1);
     return router

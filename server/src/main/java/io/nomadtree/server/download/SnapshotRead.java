@@ -147,7 +147,7 @@ public final class SnapshotRead {
   private CompletableFuture<Void> checkResends(Epochs epochs) {
     long periodStart =
         response.getTimestamp() - Timestamps.fromDurationMillis(Epochs.RESEND_PERIOD.toMillis());
-    if (!epochs.canHaveBegunAfter(periodStart)) {
+    if (!epochs.canHaveLostImportsAfter(periodStart)) {
       return CompletableFuture.completedFuture(null);
     }
     return hasDevice(

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.nomadtree.core.Limits;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.NomadtreeException;
+import io.nomadtree.core.Timestamps;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.server.auth.Principal;
 import io.nomadtree.server.json.Arguments;
@@ -71,8 +72,24 @@ final class Consumers {
     return Json.createObject();
   }
 
+  /**
+   * Throws {@code CURSOR_INVALID} if the consumer can have read an epoch that the cluster does not
+   * know, as after the restore of an older backup and then of a newer one.
+   */
   static FeedCursor getCursor(ClusterAccess cluster, String name) {
-    return getCursor(updateOwn(cluster, ConsumerUpdate.Action.GET, selectConsumer(name), ""));
+    FeedCursor cursor =
+        getCursor(updateOwn(cluster, ConsumerUpdate.Action.GET, selectConsumer(name), ""));
+    if (!cluster.getEpochs().hasOnlyLatestCutsSince(cursor.epoch())) {
+      throw new NomadtreeException(
+          ErrorCode.CURSOR_INVALID,
+          """
+          consumer "%s" can have read a history that a restore has left out; read with your last \
+          cursor and acknowledge the reply, or without one, start at %s or at the oldest restored \
+          timestamp, whichever is lower\
+          """
+              .formatted(name, Timestamps.format(cursor.limitToBackup(cluster).timestamp())));
+    }
+    return cursor;
   }
 
   private static String getSequence(Arguments request) {

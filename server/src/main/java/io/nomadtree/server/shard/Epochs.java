@@ -1,7 +1,6 @@
 package io.nomadtree.server.shard;
 
 import io.nomadtree.core.NomadtreeException;
-import io.nomadtree.core.Timestamps;
 import io.nomadtree.protocol.EpochOrigin;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.ErrorDetail;
@@ -81,14 +80,14 @@ public final class Epochs {
   }
 
   /**
-   * Returns whether a restore or a forced rejoin can have begun the current epoch after {@code
-   * timestamp}. A forced rejoin records no time, and a restore by a release before 0.3.0 counts as
-   * old.
+   * Returns whether a restore after {@code timestamp} can have lost what no device resends. A
+   * forced rejoin recorded no time, and a restore by a release before 0.3.0 counts as old.
    */
-  public boolean canHaveBegunAfter(long timestamp) {
-    return isRestored()
-        && (state.getOriginsList().getLast().getIsForcedRejoin()
-            || getFirstTimestamp() > timestamp);
+  public boolean canHaveLostImportsAfter(long timestamp) {
+    return state.getOriginsList().reversed().stream()
+        .dropWhile(EpochOrigin::getIsLatestCut)
+        .limit(1)
+        .anyMatch(origin -> origin.getIsForcedRejoin() || origin.getFirstTimestamp() > timestamp);
   }
 
   /** Returns the timestamp of the backup that the current epoch began with, or 0. */
@@ -96,19 +95,12 @@ public final class Epochs {
     return isRestored() ? state.getOriginsList().getLast().getTimestamp() : 0;
   }
 
-  /** Throws {@code HISTORY_PRUNED} if a restore has lost the snapshot at {@code timestamp}. */
-  public void checkNotLost(long timestamp) {
-    for (EpochOrigin origin : state.getOriginsList()) {
-      if (timestamp > origin.getTimestamp() && timestamp < origin.getFirstTimestamp()) {
-        throw new NomadtreeException(
-            ErrorCode.HISTORY_PRUNED,
-            "timestamp %s is in the history between %s and %s, which a restore has lost"
-                .formatted(
-                    Timestamps.format(timestamp),
-                    Timestamps.format(origin.getTimestamp()),
-                    Timestamps.format(origin.getFirstTimestamp())));
-      }
-    }
+  /** Returns whether each restore since {@code epoch} went to the latest cut of an archive. */
+  public boolean hasOnlyLatestCutsSince(int epoch) {
+    return getSharedThrough(epoch) == UNLIMITED
+        || state.getOriginsList().reversed().stream()
+            .takeWhile(EpochOrigin::getIsLatestCut)
+            .anyMatch(origin -> origin.getParentEpoch() == epoch);
   }
 
   /**

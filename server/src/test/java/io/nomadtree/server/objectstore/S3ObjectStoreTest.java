@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 @Tag("slow")
+@Tag("slow")
 class S3ObjectStoreTest extends ObjectStoreContract {
   @TempDir static Path directory;
   private static S3Server server;

@@ -29,6 +29,8 @@ public final class SeedRunner {
           Scenario::run,
           "conflict",
           ConflictScenario::run,
+          "archive",
+          ArchiveScenario::run,
           "restore",
           RestoreScenario::run,
           "resend",
@@ -54,7 +56,7 @@ public final class SeedRunner {
   public static void main(String[] arguments) throws InterruptedException {
     if (arguments.length != 3 || !SCENARIOS.containsKey(arguments[0])) {
       System.err.println(
-          "usage: run-seeds full|conflict|restore|resend|reorder|rules|small FIRST_SEED SEED_COUNT");
+          "usage: run-seeds full|conflict|archive|restore|resend|reorder|rules|small FIRST_SEED SEED_COUNT");
       System.exit(2);
     }
     long firstSeed = Long.parseLong(arguments[1]);

@@ -1,0 +1,151 @@
+package io.nomadtree.integration.device;
+
+import static io.nomadtree.integration.commands.CommandResult.runCommand;
+import static io.nomadtree.integration.faults.Conditions.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.nomadtree.protocol.Node;
+import io.nomadtree.protocol.ReadRequest;
+import io.nomadtree.server.auth.ClusterKey;
+import io.nomadtree.server.cluster.ClusterOrigin;
+import io.nomadtree.server.cluster.JsonClient;
+import io.nomadtree.server.cluster.LocalClusterOptions;
+import io.nomadtree.server.json.Json;
+import io.nomadtree.server.objectstore.ObjectStoreLocation;
+import io.nomadtree.server.objectstore.S3Server;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** {@code restore} with an archive as its source. */
+class ArchiveCommandTest extends RestoreTestBase {
+  private static final LocalClusterOptions LAYOUT = createLayout(1, 2);
+  private static final String RULES =
+      """
+      {"rules": [{"name": "no debt", "path": "/stock/*", "fields": {"available": {"min": 0}}}]}
+      """;
+
+  @Test
+  void needsTheArchivesKey() throws Exception {
+    startCluster(LAYOUT, ClusterOrigin.EMPTY);
+    insertNode("a");
+    Path archive = clusterDirectory.resolve("archive");
+    Path keyFile = clusterDirectory.resolve("archive.key");
+    Path otherKeyFile = directory.resolve("other.key");
+    ClusterKey.generate().write(otherKeyFile);
+
+    runCommand("restore", archive, "--verify-only").assertFailure(2, "the archive is encrypted");
+    runCommand("restore", archive, "--verify-only", "--archive-key", otherKeyFile)
+        .assertFailure(1, "was encrypted with another archive key");
+    assertThat(
+            runCommand("restore", archive, "--verify-only", "--archive-key", keyFile)
+                .assertSuccess())
+        .startsWith("Verified the archive up to timestamp ");
+  }
+
+  @Test
+  void restoresToAnInstant() throws Exception {
+    startCluster(LAYOUT, ClusterOrigin.EMPTY);
+    insertNode("kept");
+    insertNode("lost");
+    JsonNode events = createApi().get("/v1/feed", Map.of()).get("events");
+    Path archive = clusterDirectory.resolve("archive");
+    replaceCluster(LAYOUT);
+
+    runCommand("restore", archive, "--at", "yesterday", "--cluster", clusterDirectory)
+        .assertFailure(2, "is neither 16 hexadecimal digits nor an instant");
+    runCommand(
+            "restore",
+            archive,
+            "--at",
+            events.at("/1/time").asText(),
+            "--cluster",
+            clusterDirectory)
+        .assertSuccess();
+
+    assertThat(listNames()).containsExactly("kept");
+  }
+
+  @Test
+  void keepsConsumersIdempotencyKeysAndRulesAtTheLatestCut() throws Exception {
+    startCluster(LAYOUT, ClusterOrigin.EMPTY);
+    JsonNode verdict = insertNode("a");
+    createApi()
+        .post("/v1/consumers/create", Json.createObject().put("name", "erp").put("from", "latest"));
+    Path rules = Files.writeString(directory.resolve("rules.json"), RULES);
+    runCommand("rules", "set", rules, "--cluster", clusterDirectory).assertSuccess();
+    String shownRules = runCommand("rules", "show", "--cluster", clusterDirectory).output();
+    Path archive = clusterDirectory.resolve("archive");
+
+    restoreCluster(archive, LAYOUT);
+
+    assertThat(insertNode("a").get("timestamp")).isEqualTo(verdict.get("timestamp"));
+    assertThat(runCommand("rules", "show", "--cluster", clusterDirectory).output())
+        .isEqualTo(shownRules).contains("no debt");
+    List<JsonNode> lines =
+        runCommand("feed", "--consumer", "erp", "--cluster", clusterDirectory)
+            .assertSuccess()
+            .lines()
+            .map(JsonDevice::parse)
+            .toList();
+    assertThat(lines).hasSize(2);
+    assertThat(lines.getFirst().has("lostAfter")).isTrue();
+    assertThat(
+            runCommand("feed", "--consumer", "erp", "--cluster", clusterDirectory).assertSuccess())
+        .isEmpty();
+  }
+
+  @Test
+  void archivesToS3AndRestoresTwiceFromIt() throws Exception {
+    try (S3Server server = new S3Server(Files.createDirectory(directory.resolve("s3")))) {
+      ObjectStoreLocation archive = server.getLocation("prod");
+      startCluster(LAYOUT, ClusterOrigin.EMPTY.withArchive(archive));
+      for (String name : List.of("first", "second")) {
+        insertNode(name);
+        cluster.killNode(1);
+        cluster.close();
+        startCluster(LAYOUT, new ClusterOrigin(true, clusterDirectory, archive));
+
+        runCommand(
+                "restore",
+                archive.location(),
+                "--s3-endpoint",
+                archive.s3Endpoint(),
+                "--s3-credentials",
+                archive.s3CredentialsFile(),
+                "--cluster",
+                clusterDirectory)
+            .assertSuccess();
+      }
+
+      assertThat(listNames()).containsExactly("first", "second");
+    }
+  }
+
+  /** Repeats the request until the archive has its commit, and returns the reply. */
+  private JsonNode insertNode(String name) throws Exception {
+    JsonNode request =
+        JsonDevice.parse(
+            """
+            {"idempotencyKey":"%s","operations":[{"op":"insert","parent":"/","name":"%s"}]}
+            """
+                .formatted(name, name));
+    waitUntil(
+        "the archive", () -> createApi().post("/v1/transact", request).get("archived").asBoolean());
+    return createApi().post("/v1/transact", request);
+  }
+
+  private JsonClient createApi() throws Exception {
+    return new JsonClient(cluster.getEndpoint());
+  }
+
+  private List<String> listNames() {
+    return createServerClient().readSubtree(ReadRequest.newBuilder().setPath("/").build()).stream()
+        .skip(1)
+        .map(Node::getName)
+        .toList();
+  }
+}

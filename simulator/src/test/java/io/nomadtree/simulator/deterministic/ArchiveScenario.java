@@ -1,0 +1,263 @@
+package io.nomadtree.simulator.deterministic;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.nomadtree.client.store.MemoryStore;
+import io.nomadtree.client.sync.SyncSession;
+import io.nomadtree.protocol.EpochOrigin;
+import io.nomadtree.protocol.FindTransactionsRequest;
+import io.nomadtree.protocol.Node;
+import io.nomadtree.protocol.ReadRequest;
+import io.nomadtree.protocol.Resolution;
+import io.nomadtree.protocol.TransactionRecord;
+import io.nomadtree.protocol.Verdict;
+import io.nomadtree.server.archive.ArchiveNames;
+import io.nomadtree.server.archive.ArchiveSettings;
+import io.nomadtree.server.auth.Principal;
+import io.nomadtree.server.backup.BackupFormat;
+import io.nomadtree.server.proto.BackupRequest;
+import io.nomadtree.server.restore.Cut;
+import io.nomadtree.server.restore.RestorePlan;
+import io.nomadtree.server.retention.RetentionPolicy;
+import io.nomadtree.server.simulation.FaultInjector;
+import io.nomadtree.server.simulation.MemoryObjectStore;
+import io.nomadtree.server.simulation.Simulation;
+import java.time.Duration;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+
+/**
+ * One seeded run through several epochs of one archive. In each, devices work while the cluster and
+ * the store suffer faults, and shards split. Then the archive is cut off at a random moment, and
+ * restored under faults into a cluster of another shape. That must have exactly the tree and the
+ * verdicts which the former cluster has at the cut. The checker judges the history of all epochs.
+ */
+final class ArchiveScenario {
+  private static final int DEVICE_COUNT = 4;
+  private static final int RESTORE_COUNT = 3;
+  private static final ReadRequest WHOLE_TREE =
+      ReadRequest.newBuilder().setPath("/").setMaxNodeCount(100_000).build();
+
+  /** What a cluster has up to a cut. */
+  private record History(List<Node> tree, List<Verdict> verdicts, List<Resolution> resolutions) {}
+
+  private final Random random;
+  private final RandomTransactions transactions;
+  private final RandomRepairs repairs;
+  private Simulation simulation;
+  private SimulatedCluster cluster;
+  private MemoryObjectStore store;
+  private SimulatedFleet fleet;
+  private long clockOffsetMillis;
+  private Coverage coverage;
+  private int epoch = 1;
+  private long firstTimestamp;
+
+  private ArchiveScenario(long seed) {
+    random = new Random(seed);
+    transactions = new RandomTransactions(random);
+    repairs = new RandomRepairs(random, transactions);
+  }
+
+  static RunResult run(long seed) {
+    ArchiveScenario scenario = new ArchiveScenario(seed);
+    scenario.startCluster(Map.of());
+    scenario.addDevices();
+    for (int i = 0; i < RESTORE_COUNT; i++) {
+      scenario.workAndRestore();
+    }
+    return scenario.fleet.finishRun();
+  }
+
+  /** The cluster awaits a restore unless {@code archive} is empty. */
+  private void startCluster(Map<String, ByteString> archive) {
+    simulation = new Simulation(random.nextLong());
+    MemoryObjectStore newStore = new MemoryObjectStore(simulation);
+    newStore.getObjects().putAll(archive);
+    store = newStore;
+    Duration baseInterval = Duration.ofMillis(500L << random.nextInt(8));
+    Duration retention = random.nextBoolean() ? Duration.ofSeconds(1) : Duration.ofDays(30);
+    cluster =
+        new SimulatedCluster(
+            simulation,
+            random.nextBoolean() ? 1 : 3,
+            1 + random.nextInt(4),
+            RetentionPolicy.DEFAULT,
+            /* isRestoreTarget= */ !archive.isEmpty(),
+            process ->
+                new ArchiveSettings(
+                    "memory",
+                    newStore.connect(process),
+                    ArchiveSettings.DEFAULT_MAX_QUEUE_BYTES,
+                    ArchiveSettings.GatePolicy.DEFAULT,
+                    baseInterval,
+                    retention));
+    simulation.getNodes().forEach(node -> node.setClockOffset(clockOffsetMillis));
+  }
+
+  private void addDevices() {
+    fleet = new SimulatedFleet(simulation, cluster);
+    coverage = cluster.getCoverage();
+    for (int i = 0; i < DEVICE_COUNT; i++) {
+      fleet
+          .addDevice(Principal.createAdministrator("rep-" + i), new MemoryStore())
+          .getDevice()
+          .subscribe("/");
+    }
+    fleet.getDevices().getFirst().getDevice().transact(transactions::populate);
+    fleet.drainAll();
+    awaitRound();
+  }
+
+  private void workAndRestore() {
+    Runnable endFaults = startFaults(/* resizes= */ random.nextBoolean());
+    store.setFailurePercent(random.nextInt(3) * 5);
+    store.setMaxDelayMillis(1 << random.nextInt(7));
+    work(random.nextInt(120));
+    Map<String, ByteString> archive = new TreeMap<>(store.getObjects());
+    store.setDown(true);
+    endFaults.run();
+
+    BackupOperator former = new BackupOperator(simulation, cluster);
+    long backupHorizon = readBackupHorizon(former);
+    clockOffsetMillis +=
+        simulation.getNowMillis()
+            + (random.nextInt(4) == 0 ? Duration.ofDays(random.nextInt(-3, 3)).toMillis() : 0);
+    startCluster(archive);
+    Runnable endRestoreFaults = random.nextBoolean() ? startFaults(/* resizes= */ false) : () -> {};
+    ArchiveOperator operator = new ArchiveOperator(simulation, cluster, store, endRestoreFaults);
+    RestorePlan latest = operator.verifyArchive(Cut.Target.LATEST);
+    long cut = selectCut(former, latest, backupHorizon);
+    History expected = readHistory(former, cut);
+    fleet.restoreCluster(
+        () ->
+            restoreArchive(
+                operator,
+                cut == latest.cut().timestamp() ? Cut.Target.LATEST : Cut.Target.ofTimestamp(cut)),
+        simulation,
+        cluster);
+    endRestoreFaults.run();
+    assertThat(operator.getWarnings()).isEmpty();
+    checkHistory(readHistory(new BackupOperator(simulation, cluster), cut), expected);
+    awaitRound();
+  }
+
+  /** Returns what ends the faults. */
+  private Runnable startFaults(boolean resizes) {
+    FaultInjector injector =
+        new FaultInjector(
+            simulation, EnumSet.allOf(FaultInjector.Fault.class), cluster::canLoseDisk);
+    RandomOperator operator = resizes ? new RandomOperator(simulation, cluster) : null;
+    return () -> {
+      injector.stop();
+      if (operator != null) {
+        operator.stop();
+      }
+    };
+  }
+
+  private void work(int stepCount) {
+    for (int step = 0; step < stepCount; step++) {
+      SimulatedDevice device = fleet.getDevices().get(random.nextInt(DEVICE_COUNT));
+      switch (random.nextInt(12)) {
+        case 0, 1, 2 -> device.startSync(0.05);
+        case 3 -> device.startSync(SyncSession.Mode.UPLOAD_ONLY, 0.05);
+        case 4 -> repairs.resolveRefusal(device, device);
+        case 5 -> device.restart();
+        default -> transactions.transact(device.getDevice());
+      }
+      simulation.runFor(random.nextInt(1 << random.nextInt(10)));
+    }
+  }
+
+  /** Devices do not retain the work below the backup horizon, so the cut is above that. */
+  private long selectCut(BackupOperator former, RestorePlan latest, long backupHorizon) {
+    long latestCut = latest.cut().timestamp();
+    List<Long> earlierCuts =
+        former.listVerdicts(latestCut).stream()
+            .map(Verdict::getTimestamp)
+            .filter(timestamp -> timestamp > Math.max(firstTimestamp, backupHorizon))
+            .filter(timestamp -> backupHorizon == 0 || timestamp >= latest.base().getEndTimestamp())
+            .toList();
+    count(latest.base().getPageIdsCount() > 0 ? "restoresFromBase" : "restoresFromFounding");
+    if (latest.base().getStart().getEpoch() != latest.cut().epoch()) {
+      count("restoresAcrossEpochs");
+    }
+    if (earlierCuts.isEmpty() || random.nextBoolean()) {
+      return latestCut;
+    }
+    count("earlierCuts");
+    return earlierCuts.get(random.nextInt(earlierCuts.size()));
+  }
+
+  private EpochOrigin restoreArchive(ArchiveOperator operator, Cut.Target target) {
+    EpochOrigin origin;
+    try {
+      operator.interruptAfter(random.nextInt(100));
+      origin = operator.restoreArchive(target, /* isTest= */ false);
+    } catch (ArchiveOperator.InterruptedRestoreException e) {
+      count("interruptedRestores");
+      origin = operator.restoreArchive(target, /* isTest= */ false);
+    }
+    epoch = origin.getEpoch();
+    firstTimestamp = origin.getFirstTimestamp();
+    return origin;
+  }
+
+  /** An epoch without a round has no cut. */
+  private void awaitRound() {
+    String directory = ArchiveNames.getManifestDirectory(epoch);
+    simulation.runUntil(
+        "a round",
+        120_000,
+        () -> !store.getObjects().subMap(directory, directory + Character.MAX_VALUE).isEmpty());
+  }
+
+  private static long readBackupHorizon(BackupOperator operator) {
+    BackupRequest request =
+        BackupRequest.newBuilder()
+            .setFormatVersion(BackupFormat.VERSION)
+            .setReadState(true)
+            .build();
+    return operator
+        .call(node -> node.runBackupStep(SimulatedCluster.OPERATOR, request))
+        .getEpochState()
+        .getBackupHorizon();
+  }
+
+  private static History readHistory(BackupOperator operator, long cut) {
+    FindTransactionsRequest request =
+        FindTransactionsRequest.newBuilder().setMaxRecordCount(10_000).build();
+    return new History(
+        operator.readTree(WHOLE_TREE.toBuilder().setTimestamp(cut).build()),
+        operator.listVerdicts(cut),
+        operator
+            .call(node -> node.findTransactions(SimulatedCluster.OPERATOR, request))
+            .getRecordsList()
+            .stream()
+            .map(TransactionRecord::getResolution)
+            .filter(
+                resolution ->
+                    resolution.hasResolvedBy()
+                        && resolution.getResolvedBy().getCommitTimestamp() <= cut)
+            .toList());
+  }
+
+  /** The former cluster can have undone a dismissal after the cut. */
+  private static void checkHistory(History restored, History former) {
+    assertThat(restored.verdicts).isEqualTo(former.verdicts);
+    assertThat(restored.tree).isEqualTo(former.tree);
+    assertThat(restored.resolutions).containsAll(former.resolutions);
+    assertThat(restored.resolutions)
+        .allMatch(
+            resolution -> resolution.getDismissed() || former.resolutions.contains(resolution));
+  }
+
+  private void count(String event) {
+    coverage.count(event);
+  }
+}

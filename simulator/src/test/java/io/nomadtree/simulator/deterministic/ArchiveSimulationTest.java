@@ -1,0 +1,25 @@
+package io.nomadtree.simulator.deterministic;
+
+import io.nomadtree.server.simulation.Seeds;
+import java.util.List;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+@Tag("slow")
+final class ArchiveSimulationTest {
+  private static final int SEED_COUNT = 25;
+
+  @Test
+  void restoresExactlyTheHistoryAtTheCut() {
+    RunTotals totals = new RunTotals();
+    Seeds.runEach(SEED_COUNT, seed -> totals.addRun(ArchiveScenario.run(seed)));
+    totals.assertReached(
+        List.of(
+            "restoresFromBase",
+            "restoresFromFounding",
+            "restoresAcrossEpochs",
+            "earlierCuts",
+            "interruptedRestores"),
+        SEED_COUNT);
+  }
+}
