@@ -10,7 +10,6 @@ import io.nomadtree.server.backup.BackupService;
 import io.nomadtree.server.backup.BackupWriter;
 import io.nomadtree.server.proto.BackupRequest;
 import io.nomadtree.server.restore.Awaiter;
-import io.nomadtree.server.rpc.KeyRange;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -51,8 +50,8 @@ public final class BackupCommand implements Callable<Integer> {
       byte[] proposedSecret = new byte[BackupService.SECRET_BYTES];
       new SecureRandom().nextBytes(proposedSecret);
       Awaiter.BLOCKING.await(
-          client.callAllShards(
-              KeyRange.ALL,
+          client.callFirstShard(
+              BackupClient.FIRST_KEY,
               BackupRequest.newBuilder().setBeginBackup(ByteString.copyFrom(proposedSecret))));
       BackupWriter.Snapshot snapshot =
           Awaiter.BLOCKING.await(

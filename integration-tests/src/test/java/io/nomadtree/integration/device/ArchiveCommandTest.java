@@ -84,7 +84,8 @@ class ArchiveCommandTest extends RestoreTestBase {
 
     assertThat(insertNode("a").get("timestamp")).isEqualTo(verdict.get("timestamp"));
     assertThat(runCommand("rules", "show", "--cluster", clusterDirectory).output())
-        .isEqualTo(shownRules).contains("no debt");
+        .isEqualTo(shownRules)
+        .contains("no debt");
     List<JsonNode> lines =
         runCommand("feed", "--consumer", "erp", "--cluster", clusterDirectory)
             .assertSuccess()

@@ -223,11 +223,14 @@ class ArchiveStormTest extends RestoreTestBase {
   }
 
   private void awaitOrders() throws Exception {
-    List<Future<?>> clients = Stream.concat(deviceClients.stream(), officeClients.stream()).toList();
+    List<Future<?>> clients =
+        Stream.concat(deviceClients.stream(), officeClients.stream()).toList();
     int expectedCount = acknowledgedTimestamps.size() + ORDERS_PER_STORM;
     waitUntil(
         "orders",
-        () -> acknowledgedTimestamps.size() >= expectedCount || clients.stream().anyMatch(Future::isDone));
+        () ->
+            acknowledgedTimestamps.size() >= expectedCount
+                || clients.stream().anyMatch(Future::isDone));
     for (Future<?> client : clients) {
       if (client.isDone()) {
         client.get();
@@ -236,8 +239,7 @@ class ArchiveStormTest extends RestoreTestBase {
   }
 
   /** Each device continues on the new cluster with the sync that the destruction interrupts. */
-  private void destroyAndRestore(LocalClusterOptions layout)
-      throws Exception {
+  private void destroyAndRestore(LocalClusterOptions layout) throws Exception {
     List<ProcessHandle> nodes = new ArrayList<>();
     List<Path> dataDirectories = new ArrayList<>();
     for (int nodeId : cluster.getNodeIds()) {
@@ -296,14 +298,16 @@ class ArchiveStormTest extends RestoreTestBase {
   /** Every order is in the tree once, so none waits for a person. */
   private void checkOrders() throws Exception {
     reps.forEach(JsonDevice::sync);
-    FindTransactionsRequest inbox = FindTransactionsRequest.newBuilder().setUnresolvedOnly(true).build();
+    FindTransactionsRequest inbox =
+        FindTransactionsRequest.newBuilder().setUnresolvedOnly(true).build();
     waitUntil("an empty inbox", () -> createServerClient().findTransactions(inbox).isEmpty());
     long failedCount =
         createServerClient().findTransactions(FindTransactionsRequest.getDefaultInstance()).stream()
             .filter(record -> record.getVerdict().getStatus() != VerdictStatus.COMMITTED)
             .count();
     long count = orderCount.get();
-    System.out.printf("Of %d orders, %d have waited for a retry by the server%n", count, failedCount);
+    System.out.printf(
+        "Of %d orders, %d have waited for a retry by the server%n", count, failedCount);
     JsonDevice rep = reps.getFirst();
     rep.sync();
     assertThat(rep.getField("/revenue", "total"))

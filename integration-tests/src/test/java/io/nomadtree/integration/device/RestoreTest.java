@@ -143,13 +143,12 @@ class RestoreTest extends RestoreTestBase {
     JsonClient restored = new JsonClient(cluster.getEndpoint());
     assertThatThrownBy(() -> restored.get("/v1/feed", Map.of("cursor", late)))
         .hasMessageContaining("from before a restore");
-    JsonNode byName = restored.get("/v1/feed", Map.of("consumer", "erp"));
-    assertThat(byName.path("lostAfter").asText())
-        .isGreaterThanOrEqualTo(byName.at("/events/1/timestamp").asText())
-        .isNotEmpty();
     JsonNode repeated = Json.createObject().put("name", "current").put("cursor", early);
     restored.post("/v1/consumers/acknowledge", repeated);
-    assertThat(restored.get("/v1/feed", Map.of("consumer", "current")).get("events")).isEmpty();
+    for (String name : List.of("erp", "current")) {
+      assertThatThrownBy(() -> restored.get("/v1/feed", Map.of("consumer", name)))
+          .hasMessageContaining("read with your last cursor");
+    }
     JsonNode page = restored.get("/v1/feed", Map.of("cursor", early));
     assertThat(page.get("events").valueStream().map(RestoreTest::getId)).containsExactly(kept);
     for (String cursor : List.of(page.get("cursor").asText(), early)) {
@@ -158,25 +157,6 @@ class RestoreTest extends RestoreTestBase {
           .isEqualTo(page.get("cursor"));
     }
     assertThat(restored.get("/v1/feed", Map.of("consumer", "erp")).has("lostAfter")).isFalse();
-  }
-
-  @Test
-  void feedCommandPrintsLostAfterBeforeItAcknowledges() throws Exception {
-    new JsonClient(cluster.getEndpoint())
-        .post("/v1/consumers/create", Json.createObject().put("name", "erp").put("from", "latest"));
-    String kept = getId(rep.commit(formatAdd(1)));
-    restoreCluster(createBackup("backup"), createLayout(1, 1));
-    JsonNode page =
-        new JsonClient(cluster.getEndpoint()).get("/v1/feed", Map.of("consumer", "erp"));
-    Object[] command = {"feed", "--consumer", "erp", "--cluster", clusterDirectory};
-
-    List<JsonNode> lines =
-        CommandResult.runCommand(command).assertSuccess().lines().map(JsonDevice::parse).toList();
-
-    assertThat(lines).hasSize(2);
-    assertThat(lines.getFirst().path("lostAfter")).isEqualTo(page.get("lostAfter"));
-    assertThat(getId(lines.getLast())).isEqualTo(kept);
-    assertThat(CommandResult.runCommand(command).assertSuccess()).isEmpty();
   }
 
   @Test

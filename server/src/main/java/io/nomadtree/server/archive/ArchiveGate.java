@@ -167,7 +167,10 @@ public final class ArchiveGate {
       return;
     }
     Runnable retry =
-        () -> router.getScheduler().schedule(() -> sendUntilDone(request, result), RETRY_DELAY_MILLIS);
+        () ->
+            router
+                .getScheduler()
+                .schedule(() -> sendUntilDone(request, result), RETRY_DELAY_MILLIS);
     Futures.onComplete(
         request.get(),
         Runnable::run,

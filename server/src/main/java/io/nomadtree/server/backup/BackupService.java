@@ -5,7 +5,6 @@ import io.nomadtree.core.NodeId;
 import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.core.Timestamps;
 import io.nomadtree.protocol.ErrorCode;
-import io.nomadtree.server.auth.Hmac;
 import io.nomadtree.server.download.ClusterClock;
 import io.nomadtree.server.download.ReadServices;
 import io.nomadtree.server.objectstore.ObjectStore;
@@ -59,18 +58,9 @@ public final class BackupService {
     restorer = new Restorer(leadership, isRestoreTarget);
   }
 
-  /** Returns the same secret in all clusters that have {@code serviceKey}. */
-  public static ByteString deriveReceiptSecret(byte[] serviceKey) {
-    return ByteString.copyFrom(new Hmac(serviceKey).deriveKey("receipts"));
-  }
-
-  /**
-   * Sends an administrator's request to its shard. Thread-safe.
-   *
-   * @param defaultReceiptSecret applies if the cluster, or the backup that is restored, has none
-   */
+  /** Sends an administrator's request to its shard. Thread-safe. */
   public static CompletableFuture<BackupResponse> routeRequest(
-      ReadServices services, BackupRequest request, ByteString defaultReceiptSecret) {
+      ReadServices services, BackupRequest request) {
     BackupFormat.checkVersions(request.getFormatVersion(), BackupFormat.VERSION);
     if (Long.compareUnsigned(request.getFirstKey(), request.getLastKey()) > 0) {
       throw new NomadtreeException(
@@ -88,15 +78,7 @@ public final class BackupService {
     }
     if (request.hasBeginBackup()) {
       return ensureIdempotencySecret(router, request.getBeginBackup())
-          .thenCompose(_ -> loadReceiptSecret(router))
-          .thenApply(secret -> secret.isEmpty() ? defaultReceiptSecret : secret)
-          .thenCompose(
-              secret -> callOwner(router, request.toBuilder().setBeginBackup(secret).build()));
-    }
-    if (request.hasBeginRestore() && request.getBeginRestore().getReceiptSecret().isEmpty()) {
-      BackupRequest.Builder completed = request.toBuilder();
-      completed.getBeginRestoreBuilder().setReceiptSecret(defaultReceiptSecret);
-      return callOwner(router, completed.build());
+          .thenCompose(_ -> callOwner(router, request.toBuilder().setReadState(true).build()));
     }
     long timestamp = request.hasSeal() ? request.getSeal() : request.getComplete();
     return services
@@ -119,16 +101,6 @@ public final class BackupService {
     return router
         .callOwner(request.getFirstKey(), ShardRequest.newBuilder().setBackup(request))
         .thenApply(ShardResponse::getBackup);
-  }
-
-  private static CompletableFuture<ByteString> loadReceiptSecret(ShardRouter router) {
-    return callOwner(
-            router,
-            BackupRequest.newBuilder()
-                .setFormatVersion(BackupFormat.VERSION)
-                .setReadState(true)
-                .build())
-        .thenApply(response -> response.getEpochState().getReceiptSecret());
   }
 
   /** The secret must exist before the backup copies it. */
@@ -195,7 +167,6 @@ public final class BackupService {
               + "; run it again");
     }
     return switch (request.getActionCase()) {
-      case BEGIN_BACKUP -> acknowledge(beginBackup(request.getBeginBackup()));
       case UPDATE -> acknowledge(applyUpdate(request.getUpdate()));
       case READ_STATE -> CompletableFuture.completedFuture(BackupResponse.newBuilder());
       case READ_PAGE ->
@@ -223,22 +194,9 @@ public final class BackupService {
                   request.getLostCeiling(),
                   request.getAwaitsTail()));
       case OPEN -> acknowledge(restorer.openShard());
-      case REPLAY_PAGE, ACTION_NOT_SET ->
+      case BEGIN_BACKUP, REPLAY_PAGE, ACTION_NOT_SET ->
           throw new NomadtreeException(ErrorCode.MALFORMED, "the backup request has no action");
     };
-  }
-
-  /**
-   * A decision without receipts can be appended until {@code secret} is applied. The empty update
-   * follows all of those, so the backup's timestamp covers them.
-   */
-  private CompletableFuture<Void> beginBackup(ByteString secret) {
-    return applyUpdate(BackupUpdate.newBuilder().setReceiptSecret(secret).build())
-        .thenComposeAsync(
-            _ ->
-                leadership.append(
-                    ShardEntry.newBuilder().setBackupUpdate(BackupUpdate.getDefaultInstance())),
-            leadership.getExecutor());
   }
 
   private CompletableFuture<?> seal(long timestamp) {

@@ -67,10 +67,6 @@ public final class Epochs {
     return state.toBuilder()
         .setLastBackup(Math.max(state.getLastBackup(), update.getLastBackup()))
         .setBackupHorizon(Math.max(state.getBackupHorizon(), update.getBackupHorizon()))
-        .setReceiptSecret(
-            update.getReceiptSecret().isEmpty()
-                ? state.getReceiptSecret()
-                : update.getReceiptSecret())
         .build();
   }
 

@@ -1,6 +1,5 @@
 package io.nomadtree.server.sync;
 
-import com.google.protobuf.ByteString;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.core.Placement;
@@ -71,7 +70,6 @@ public final class NodeCore implements NodeService {
   private final Environment environment;
   private final ShardRouter router;
   private final ReadServices services;
-  private final ByteString defaultReceiptSecret;
   private final Topology topology;
   private final Sync.Resources syncResources;
   private final ClusterTime time;
@@ -80,7 +78,6 @@ public final class NodeCore implements NodeService {
 
   /** Starts this node's replicas. */
   public NodeCore(NodeResources node, byte[] clusterKey, NodeSettings settings) {
-    defaultReceiptSecret = BackupService.deriveReceiptSecret(clusterKey);
     nodeId = node.getId();
     environment = node.environment();
     topology = new Topology(node);
@@ -290,8 +287,7 @@ public final class NodeCore implements NodeService {
   /** Runs one step of a backup or a restore. */
   public CompletableFuture<BackupResponse> runBackupStep(
       Principal principal, BackupRequest request) {
-    return startAsAdministrator(
-        principal, () -> BackupService.routeRequest(services, request, defaultReceiptSecret));
+    return startAsAdministrator(principal, () -> BackupService.routeRequest(services, request));
   }
 
   public StatusResponse describeNode() {
