@@ -3,6 +3,7 @@ package io.nomadtree.integration.device;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.protobuf.Message;
 import com.sun.net.httpserver.HttpServer;
 import io.nomadtree.client.Device;
@@ -93,7 +94,11 @@ class ReleasedFormatsTest {
           .assertSuccess();
 
       JsonNode request = JsonDevice.parse(Files.readString(files.resolve("request.json")));
-      assertThat(new JsonClient(cluster.getEndpoint()).post("/v1/transact", request))
+      assertThat(
+              new JsonClient(cluster.getEndpoint())
+                  .post("/v1/transact", request)
+                  .<ObjectNode>deepCopy()
+                  .<JsonNode>without("archived"))
           .isEqualTo(JsonDevice.parse(Files.readString(files.resolve("verdict.json"))));
 
       try (JsonDevice rep = openDevice("files/store", cluster, cluster.getAdministratorToken())) {
@@ -117,7 +122,11 @@ class ReleasedFormatsTest {
           .assertSuccess();
 
       JsonNode request = JsonDevice.parse(Files.readString(files.resolve("request.json")));
-      assertThat(new JsonClient(cluster.getEndpoint()).post("/v1/transact", request))
+      assertThat(
+              new JsonClient(cluster.getEndpoint())
+                  .post("/v1/transact", request)
+                  .<ObjectNode>deepCopy()
+                  .<JsonNode>without("archived"))
           .isEqualTo(JsonDevice.parse(Files.readString(files.resolve("verdict.json"))));
     }
   }

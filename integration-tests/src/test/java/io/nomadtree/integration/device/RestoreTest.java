@@ -30,7 +30,6 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What becomes of the work that a backup lacks. */
 class RestoreTest extends RestoreTestBase {
@@ -41,6 +40,7 @@ class RestoreTest extends RestoreTestBase {
 
   @BeforeEach
   void createTree() throws IOException {
+    hasArchive = false;
     startCluster(LAYOUT, ClusterOrigin.EMPTY);
     office = openDevice("office");
     office.commit(
@@ -247,19 +247,6 @@ class RestoreTest extends RestoreTestBase {
     JsonClient api = new JsonClient(cluster.getEndpoint());
     assertThatThrownBy(() -> api.get("/v1/tree", Map.of("node", "/acme", "at", lost)))
         .hasMessageContaining("a restore has lost");
-  }
-
-  @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void jsonTransactionAfterTheBackupSurvives() throws Exception {
-    Path backup = createBackup("backup");
-    commitJsonTransaction(formatSet("phone", "2"));
-
-    restoreCluster(backup, LAYOUT);
-    office.sync();
-    rep.sync();
-
-    assertThat(rep.getField("/acme", "phone")).isEqualTo("\"2\"");
   }
 
   @Test

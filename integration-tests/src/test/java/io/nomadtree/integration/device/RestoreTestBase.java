@@ -26,6 +26,9 @@ abstract class RestoreTestBase {
   volatile LocalCluster cluster;
   Path clusterDirectory;
 
+  /** Applies to the clusters that start later. Backups count only without an archive. */
+  boolean hasArchive = true;
+
   @AfterEach
   void closeAll() throws IOException {
     devices.forEach(JsonDevice::close);
@@ -41,7 +44,9 @@ abstract class RestoreTestBase {
 
   void startCluster(LocalClusterOptions layout, ClusterOrigin origin) throws IOException {
     clusterDirectory = directory.resolve("cluster-" + ++clusterCount);
-    cluster = LocalCluster.start(clusterDirectory, layout, origin);
+    cluster =
+        LocalCluster.start(
+            clusterDirectory, layout, hasArchive ? origin : origin.withArchive(null));
   }
 
   Path createBackup(String name) {

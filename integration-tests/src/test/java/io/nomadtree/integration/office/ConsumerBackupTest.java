@@ -56,7 +56,8 @@ class ConsumerBackupTest {
       ApiCaller admin = new ApiCaller(cluster.getUrl(1), cluster.getAdministratorToken(), "");
       String order = admin.commit("{'op':'insert','parent':'/'}");
 
-      assertThat(admin.get("/v1/feed?consumer=erp").get("events").valueStream())
+      String cursor = admin.get("/v1/consumers").at("/consumers/0/cursor").asText();
+      assertThat(admin.get("/v1/feed?cursor=" + cursor).get("events").valueStream())
           .extracting(event -> event.get("timestamp").asText())
           .containsExactly(order);
     }

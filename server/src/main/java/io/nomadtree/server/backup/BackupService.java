@@ -170,10 +170,10 @@ public final class BackupService {
       case UPDATE -> acknowledge(applyUpdate(request.getUpdate()));
       case READ_STATE -> CompletableFuture.completedFuture(BackupResponse.newBuilder());
       case READ_PAGE ->
-          readPage(request.getReadPage(), range)
+          readPage(request, range)
               .thenComposeAsync(
                   response -> archivePage(request.getBaseDirectory(), response), leadership);
-      case SEAL -> acknowledge(seal(request.getSeal()));
+      case SEAL -> acknowledge(seal(request));
       case COMPLETE ->
           // A copy that the archive lacks must not make devices delete what its bases lack.
           archive != null && request.getBaseDirectory().isEmpty()
@@ -199,17 +199,18 @@ public final class BackupService {
     };
   }
 
-  private CompletableFuture<?> seal(long timestamp) {
+  private CompletableFuture<?> seal(BackupRequest request) {
     checkRestored();
-    return CompletableFuture.allOf(holdHistory(timestamp), gate.admitAll(timestamp));
+    return CompletableFuture.allOf(
+        holdHistory(request, request.getSeal()), gate.admitAll(request.getSeal()));
   }
 
-  private CompletableFuture<BackupResponse.Builder> readPage(
-      ReadBackupPage request, KeyRange range) {
+  private CompletableFuture<BackupResponse.Builder> readPage(BackupRequest step, KeyRange range) {
     checkRestored();
+    ReadBackupPage request = step.getReadPage();
     CompletableFuture<Void> leased =
         request.hasTimestamp()
-            ? holdHistory(request.getTimestamp())
+            ? holdHistory(step, request.getTimestamp())
             : CompletableFuture.completedFuture(null);
     return leased
         .thenApplyAsync(
@@ -285,9 +286,12 @@ public final class BackupService {
     return lastRecord;
   }
 
-  private CompletableFuture<Void> holdHistory(long timestamp) {
+  /** A base needs no lease, which would outlast it: its scheduler holds the horizon. */
+  private CompletableFuture<Void> holdHistory(BackupRequest request, long timestamp) {
     state.checkRetained(timestamp);
-    return gate.renewLease(timestamp);
+    return request.getBaseDirectory().isEmpty()
+        ? gate.renewLease(timestamp)
+        : CompletableFuture.completedFuture(null);
   }
 
   private void checkRestored() {

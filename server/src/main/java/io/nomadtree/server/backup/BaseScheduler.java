@@ -39,9 +39,9 @@ public final class BaseScheduler {
   private final Leadership leadership;
   private final ShardRouter router;
   private final ArchiveSettings settings;
-  private final ObjectStore store;
   private final Supplier<CompletableFuture<ArchiveManifest>> roundRunner;
   private final BooleanSupplier awaitsRestore;
+  private long heldTimestamp = Long.MAX_VALUE;
   private String lastError = "";
 
   /** {@code roundRunner} yields the manifest of a round that begins after its call. */
@@ -56,30 +56,43 @@ public final class BaseScheduler {
     this.settings = settings;
     this.roundRunner = roundRunner;
     this.awaitsRestore = awaitsRestore;
-    store = Objects.requireNonNull(settings.store());
   }
 
+  /** Lowers a planned retention horizon to what the base in progress needs. */
+  public long limitHorizon(long horizon) {
+    return Math.min(horizon, heldTimestamp);
+  }
+
+  /** Has no effect without an archive. */
   public void start() {
+    if (settings.store() != null) {
+      schedulePoll();
+    }
+  }
+
+  private void schedulePoll() {
+    heldTimestamp = Long.MAX_VALUE;
     leadership.schedule(this::takeBaseIfDue, POLL_MILLIS);
   }
 
   private void takeBaseIfDue() {
     if (!isBaseDue()) {
-      start();
+      schedulePoll();
       return;
     }
     // The archive's status and log already have the error of a round.
     Futures.onComplete(
-        Futures.composeOn(leadership, roundRunner), leadership, this::runBase, _ -> start());
+        Futures.composeOn(leadership, roundRunner), leadership, this::runBase, _ -> schedulePoll());
   }
 
   private void runBase(ArchiveManifest start) {
+    heldTimestamp = start.getTimestamp();
     Futures.onComplete(
         takeBase(start).thenComposeAsync(_ -> applyRetention(), leadership),
         leadership,
         _ -> {
           lastError = "";
-          start();
+          schedulePoll();
         },
         this::handleFailure);
   }
@@ -102,7 +115,7 @@ public final class BaseScheduler {
       LOGGER.warn("A base backup or the archive's retention has failed: {}", message);
     }
     lastError = message;
-    start();
+    schedulePoll();
   }
 
   private CompletableFuture<?> takeBase(ArchiveManifest start) {
@@ -158,7 +171,8 @@ public final class BaseScheduler {
   private CompletableFuture<?> completeBase(
       BackupClient client, String directory, BaseBackup base) {
     return retryStep(
-            () -> store.putObject(BaseBackups.getDescriptorName(directory), base.toByteString()))
+            () ->
+                getStore().putObject(BaseBackups.getDescriptorName(directory), base.toByteString()))
         .thenCompose(
             _ ->
                 client.callFirstShard(
@@ -179,8 +193,12 @@ public final class BaseScheduler {
     ClusterTime time = leadership.getTime();
     long expiredTimestamp =
         time.getTimeline().toTimestamp(time.estimateUnixMillis() - settings.retention().toMillis());
-    return new ArchivePruner(store, leadership)
+    return new ArchivePruner(getStore(), leadership)
         .pruneArchive(leadership.getState().getEpochs(), expiredTimestamp);
+  }
+
+  private ObjectStore getStore() {
+    return Objects.requireNonNull(settings.store());
   }
 
   private <T> CompletableFuture<T> retryStep(Supplier<CompletableFuture<T>> step) {

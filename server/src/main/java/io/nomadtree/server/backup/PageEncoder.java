@@ -3,7 +3,6 @@ package io.nomadtree.server.backup;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.nomadtree.core.NomadtreeException;
-import io.nomadtree.core.TransactionIds;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.Resolution;
 import io.nomadtree.protocol.TransactionId;
@@ -76,17 +75,14 @@ final class PageEncoder {
     }
   }
 
+  /** A waiting retry can precede its first attempt, which another store has yet to resend. */
   private void addResolution(Resolution resolution) {
-    TransactionLocation location = findLocation(resolution.getTransaction());
-    if (location == null) {
-      throw new NomadtreeException(
-          ErrorCode.MALFORMED,
-          "the page resolves transaction %s, which has no verdict"
-              .formatted(TransactionIds.format(resolution.getTransaction())));
-    }
     setValue(ShardKeys.getResolutionKey(resolution.getTransaction()), resolution.toByteString());
-    setValue(
-        getUnresolvedKey(location), resolution.hasResolvedBy() ? null : location.toByteString());
+    TransactionLocation location = findLocation(resolution.getTransaction());
+    if (location != null) {
+      setValue(
+          getUnresolvedKey(location), resolution.hasResolvedBy() ? null : location.toByteString());
+    }
   }
 
   private void removeDisplaced(TransactionId id) {
