@@ -21,6 +21,7 @@ public record Importer(
     @Nullable Path mappingFile,
     boolean hasParts,
     boolean isUpdate,
+    boolean precedesResends,
     boolean deletesMissing,
     DeletionLimit deletionLimit,
     @Nullable Long expectedRowCount,
@@ -98,7 +99,7 @@ public record Importer(
       ServerClient server, Uploader.Settings settings, Report report) throws IOException {
     if (isUpdate) {
       Updater.Options options = new Updater.Options(deletesMissing, deletionLimit, isDryRun);
-      return fingerprint -> new UpdateTarget(server, targetPath, fingerprint, options);
+      return fingerprint -> new UpdateTarget(server, targetPath, fingerprint, options, precedesResends);
     }
     if (mappingFile == null && ExportReader.hasEnsuredRoot(inputs.getFirst(), targetPath)) {
       return fingerprint ->

@@ -29,10 +29,10 @@ final class UpdateTarget implements ImportTarget {
   private boolean hasDrafts;
   private @Nullable Updater updater;
 
-  UpdateTarget(ServerClient server, String path, long fingerprint, Updater.Options options) {
+  UpdateTarget(ServerClient server, String path, long fingerprint, Updater.Options options, boolean precedesResends) {
     // This read is first, so that the snapshot has the resends that it counts as finished.
     awaitsResends =
-        server
+        !precedesResends && server
             .readPage(
                 ReadRequest.newBuilder().setPath(path).setDepth(0).setChecksResends(true).build())
             .getAwaitsResends();
@@ -123,7 +123,8 @@ final class UpdateTarget implements ImportTarget {
       throw new IllegalStateException(
           "this run changed nothing: some devices have not resent their work since a restore,"
               + " so the update could delete the parents of their orders, or count their additions twice;"
-              + " import a current file once they have synced or are retired");
+              + " import a current file once they have synced or are retired,"
+ + " or pass --before-resends if the file sets no field that devices add to");
     }
   }
 

@@ -86,6 +86,12 @@ public final class ImportCommand implements Callable<Integer> {
   private @Nullable String maxDeletes;
 
   @Option(
+      names = "--before-resends",
+      description =
+          "With --update, do not wait for the devices to resend their work after a restore.")
+  private boolean precedesResends;
+
+  @Option(
       names = "--expect-rows",
       paramLabel = "N",
       description = "Write nothing unless the files together have this many rows.")
@@ -138,6 +144,7 @@ public final class ImportCommand implements Callable<Integer> {
                 mappingFile,
                 hasParts,
                 isUpdate,
+                precedesResends,
                 deletesMissing,
                 parseDeletionLimit(),
                 expectedRowCount,
@@ -169,6 +176,9 @@ public final class ImportCommand implements Callable<Integer> {
     if (deletesMissing && (!isUpdate || skipsBadRows)) {
       throw createUsageError(
           "--delete-missing needs --update, and excludes --skip-bad-rows, since it would delete the nodes of bad rows");
+    }
+    if (precedesResends && !isUpdate) {
+      throw createUsageError("--before-resends needs --update");
     }
     if (maxDeletes != null && !deletesMissing) {
       throw createUsageError("--max-deletes needs --delete-missing");

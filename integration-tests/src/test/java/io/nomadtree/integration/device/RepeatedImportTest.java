@@ -107,6 +107,29 @@ class RepeatedImportTest extends RestoreTestBase {
   }
 
   @Test
+  void updatesAtOnceAfterARestoreToTheLatestCut() throws IOException {
+    openDevice("absent");
+    importRows("acme,A");
+    restoreCluster(clusterDirectory.resolve("archive"), LAYOUT);
+
+    importRows("acme,C", "--update");
+
+    assertThat(openDevice("office").getField("/sales/acme", "city")).isEqualTo("\"C\"");
+  }
+
+  @Test
+  void updatesWithoutAnAbsentDeviceOnRequest() throws IOException {
+    openDevice("absent");
+    importRows("acme,A");
+    restoreCluster(createBackup("backup"), LAYOUT);
+
+    assertThatThrownBy(() -> importRows("acme,C", "--update")).hasMessageContaining("--before-resends");
+    importRows("acme,C", "--update", "--before-resends");
+
+    assertThat(openDevice("office").getField("/sales/acme", "city")).isEqualTo("\"C\"");
+  }
+
+  @Test
   void importsDeletedRowsAgainUnderNewIds() throws IOException {
     JsonDevice office = openDevice("office");
     List<NodeId> ids = new ArrayList<>();

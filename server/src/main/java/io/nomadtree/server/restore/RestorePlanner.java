@@ -10,6 +10,7 @@ import io.nomadtree.server.objectstore.ObjectStores;
 import io.nomadtree.server.proto.ArchiveManifest;
 import io.nomadtree.server.proto.BaseBackup;
 import io.nomadtree.server.proto.ManifestShard;
+import io.nomadtree.server.runtime.Failures;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -54,9 +55,10 @@ final class RestorePlanner {
             .orElse(epochs.getFirst());
     long timestamp = target.applyAsLong(epoch.getTimeline());
     long lastTimestamp = epoch.getLastManifest().getTimestamp();
-    if (timestamp > lastTimestamp && epoch.getDamageAtEnd().isPresent()) {
+    Optional<DamagedObjectException> damage = epoch.getDamageAtEnd();
+    if (timestamp > lastTimestamp && damage.isPresent()) {
       throw createDamageError(
-          epoch.getDamageAtEnd().get().getMessage(), Optional.of(Cut.of(epoch, lastTimestamp)));
+          Failures.describe(damage.get()), Optional.of(Cut.of(epoch, lastTimestamp)));
     }
     return Cut.of(epoch, Math.min(timestamp, lastTimestamp));
   }
