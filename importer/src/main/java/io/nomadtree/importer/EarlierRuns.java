@@ -6,10 +6,12 @@ import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.FindTransactionsRequest;
 import io.nomadtree.protocol.FindTransactionsResponse;
 import io.nomadtree.protocol.TransactionId;
+import io.nomadtree.protocol.Verdict;
 import java.security.SecureRandom;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.LongFunction;
+import java.util.function.Predicate;
 
 /**
  * Looks up the transactions that earlier runs of a part have uploaded. The search needs the
@@ -18,9 +20,19 @@ import java.util.function.LongFunction;
 record EarlierRuns(ServerClient server) {
   /** Returns the base of the transaction {@code id}, if it has a verdict. */
   OptionalLong findBase(TransactionId id) {
+    return findBase(id, _ -> true);
+  }
+
+  /** As {@link #findBase}, if a restore has replayed the transaction. */
+  OptionalLong findReplayedBase(TransactionId id) {
+    return findBase(id, Verdict::hasClaim);
+  }
+
+  private OptionalLong findBase(TransactionId id, Predicate<Verdict> condition) {
     return findPage(FindTransactionsRequest.newBuilder().setTransaction(id))
         .getRecordsList()
         .stream()
+        .filter(record -> condition.test(record.getVerdict()))
         .mapToLong(record -> record.getTransaction().getBase())
         .findFirst();
   }

@@ -99,7 +99,8 @@ public record Importer(
       ServerClient server, Uploader.Settings settings, Report report) throws IOException {
     if (isUpdate) {
       Updater.Options options = new Updater.Options(deletesMissing, deletionLimit, isDryRun);
-      return fingerprint -> new UpdateTarget(server, targetPath, fingerprint, options, precedesResends);
+      return fingerprint ->
+          new UpdateTarget(server, targetPath, fingerprint, options, precedesResends);
     }
     if (mappingFile == null && ExportReader.hasEnsuredRoot(inputs.getFirst(), targetPath)) {
       return fingerprint ->

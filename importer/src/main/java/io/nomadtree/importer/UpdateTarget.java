@@ -29,13 +29,23 @@ final class UpdateTarget implements ImportTarget {
   private boolean hasDrafts;
   private @Nullable Updater updater;
 
-  UpdateTarget(ServerClient server, String path, long fingerprint, Updater.Options options, boolean precedesResends) {
+  UpdateTarget(
+      ServerClient server,
+      String path,
+      long fingerprint,
+      Updater.Options options,
+      boolean precedesResends) {
     // This read is first, so that the snapshot has the resends that it counts as finished.
     awaitsResends =
-        !precedesResends && server
-            .readPage(
-                ReadRequest.newBuilder().setPath(path).setDepth(0).setChecksResends(true).build())
-            .getAwaitsResends();
+        !precedesResends
+            && server
+                .readPage(
+                    ReadRequest.newBuilder()
+                        .setPath(path)
+                        .setDepth(0)
+                        .setChecksResends(true)
+                        .build())
+                .getAwaitsResends();
     this.server = server;
     this.options = options;
     snapshot = NewTarget.readNode(server, TreePaths.parse(path));
@@ -124,7 +134,7 @@ final class UpdateTarget implements ImportTarget {
           "this run changed nothing: some devices have not resent their work since a restore,"
               + " so the update could delete the parents of their orders, or count their additions twice;"
               + " import a current file once they have synced or are retired,"
- + " or pass --before-resends if the file sets no field that devices add to");
+              + " or pass --before-resends if the file sets no field that devices add to");
     }
   }
 

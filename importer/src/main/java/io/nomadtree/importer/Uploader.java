@@ -1,5 +1,6 @@
 package io.nomadtree.importer;
 
+import io.nomadtree.client.ServerClient;
 import io.nomadtree.client.connection.Call;
 import io.nomadtree.client.connection.ClientOptions;
 import io.nomadtree.client.connection.Failover;
@@ -25,6 +26,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
@@ -235,7 +237,22 @@ final class Uploader {
     return new AtomicInteger(settings.options().random().nextInt());
   }
 
+  /** The replay of a restore's tail changes commit timestamps, and so the bases of later waves. */
   private Verdict upload(Transaction planned, long base, AtomicInteger urlIndex)
+      throws InterruptedException {
+    Verdict verdict = uploadWithBase(planned, base, urlIndex);
+    if (verdict.getError().getCode() != ErrorCode.ID_REUSED) {
+      return verdict;
+    }
+    OptionalLong replayedBase =
+        new EarlierRuns(new ServerClient(settings.options()).withTimeout(settings.timeout()))
+            .findReplayedBase(planned.getId());
+    return replayedBase.isPresent()
+        ? uploadWithBase(planned, replayedBase.getAsLong(), urlIndex)
+        : verdict;
+  }
+
+  private Verdict uploadWithBase(Transaction planned, long base, AtomicInteger urlIndex)
       throws InterruptedException {
     return sendUntilAnswered(
             createRequest(planned.getId()).addTransactions(applyBase(planned, base)).build(),

@@ -210,7 +210,8 @@ class ImportCompletenessTest extends BulkTestBase {
             server,
             target,
             /* fingerprint= */ 0,
-            new Updater.Options(true, new DeletionLimit(1, false), false), /* precedesResends= */ false);
+            new Updater.Options(true, new DeletionLimit(1, false), false),
+            /* precedesResends= */ false);
     commitEdit(tx -> tx.merge(tx.resolve(items + "/b"), tx.resolve(items + "/a")));
 
     assertThatThrownBy(

@@ -153,7 +153,8 @@ class ImportUpdateTest extends BulkTestBase {
             server,
             target,
             /* fingerprint= */ 0,
-            new Updater.Options(false, DeletionLimit.DEFAULT, false), /* precedesResends= */ false);
+            new Updater.Options(false, DeletionLimit.DEFAULT, false),
+            /* precedesResends= */ false);
     try (Device device = openDevice()) {
       device.transact(tx -> tx.set(tx.resolve(target + "/products/c"), "successor", "none"));
       syncDevice(device);

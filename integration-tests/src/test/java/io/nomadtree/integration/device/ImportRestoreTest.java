@@ -56,7 +56,11 @@ class ImportRestoreTest extends RestoreTestBase {
     LocalClusterOptions layout = createLayout(1, 2).withReplicaCount(1);
     startCluster(layout, ClusterOrigin.EMPTY);
     writeInput();
-    String cut = openDevice("office").commit(ClusterTestBase.formatInsert("/", "before", "{}")).get("commitTimestamp").asText();
+    String cut =
+        openDevice("office")
+            .commit(ClusterTestBase.formatInsert("/", "before", "{}"))
+            .get("commitTimestamp")
+            .asText();
     assertThatThrownBy(
             () ->
                 InterceptedImport.runImport(
@@ -68,11 +72,17 @@ class ImportRestoreTest extends RestoreTestBase {
                       }
                     }))
         .hasMessageContaining("interrupted");
-    createServerClient().send("/v1/archive/wait", WaitForArchiveRequest.getDefaultInstance(), WaitForArchiveResponse.parser());
+    createServerClient()
+        .send(
+            "/v1/archive/wait",
+            WaitForArchiveRequest.getDefaultInstance(),
+            WaitForArchiveResponse.parser());
     Path archive = clusterDirectory.resolve("archive");
     replaceCluster(layout);
 
-    CommandResult.runCommand("restore", archive, "--at", cut, "--replay", "--cluster", clusterDirectory).assertSuccess();
+    CommandResult.runCommand(
+            "restore", archive, "--at", cut, "--replay", "--cluster", clusterDirectory)
+        .assertSuccess();
 
     assertImportResumes();
   }

@@ -123,7 +123,8 @@ class RepeatedImportTest extends RestoreTestBase {
     importRows("acme,A");
     restoreCluster(createBackup("backup"), LAYOUT);
 
-    assertThatThrownBy(() -> importRows("acme,C", "--update")).hasMessageContaining("--before-resends");
+    assertThatThrownBy(() -> importRows("acme,C", "--update"))
+        .hasMessageContaining("--before-resends");
     importRows("acme,C", "--update", "--before-resends");
 
     assertThat(openDevice("office").getField("/sales/acme", "city")).isEqualTo("\"C\"");
