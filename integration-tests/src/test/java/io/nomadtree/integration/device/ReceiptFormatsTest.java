@@ -7,12 +7,13 @@ import io.nomadtree.client.connection.ClientOptions;
 import io.nomadtree.integration.commands.CommandResult;
 import io.nomadtree.server.auth.Principal;
 import io.nomadtree.server.cluster.ClusterOrigin;
+import io.nomadtree.server.cluster.JsonClient;
 import io.nomadtree.server.cluster.LocalCluster;
 import io.nomadtree.server.cluster.LocalClusterOptions;
-import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -26,7 +27,7 @@ class ReceiptFormatsTest {
   @TempDir Path directory;
 
   @Test
-  void dataDirectoryAndDeviceStoreKeepTheirWork() throws IOException {
+  void dataDirectoryAndDeviceStoreKeepTheirWork() throws Exception {
     Path clusterDirectory = FormatFixtures.extractCluster(5, directory.resolve("cluster"));
     try (LocalCluster cluster =
         LocalCluster.start(clusterDirectory, LocalClusterOptions.createDefault())) {
@@ -35,7 +36,7 @@ class ReceiptFormatsTest {
   }
 
   @Test
-  void deviceStoreCompletesTheBackup() throws IOException {
+  void deviceStoreCompletesTheBackup() throws Exception {
     Path backup = FormatFixtures.extract("backup-4", directory.resolve("backup"));
     Path clusterDirectory = directory.resolve("cluster");
     try (LocalCluster cluster =
@@ -47,11 +48,16 @@ class ReceiptFormatsTest {
   }
 
   private void assertContent(LocalCluster cluster, Path clusterDirectory, String storedTotal)
-      throws IOException {
+      throws Exception {
     assertThat(CommandResult.runCommand("rules", "show", "--cluster", clusterDirectory).output())
         .contains("/acme");
+    String cursor =
+        new JsonClient(cluster.getEndpoint())
+            .get("/v1/consumers", Map.of())
+            .at("/consumers/0/cursor")
+            .asText();
     String feed =
-        CommandResult.runCommand("feed", "--consumer", "erp", "--cluster", clusterDirectory)
+        CommandResult.runCommand("feed", "--cursor", cursor, "--cluster", clusterDirectory)
             .output();
     assertThat(
             feed.lines().map(line -> JsonDevice.parse(line).at("/effects/0/op").asText()).toList())
