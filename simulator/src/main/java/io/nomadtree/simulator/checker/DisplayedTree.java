@@ -172,11 +172,15 @@ final class DisplayedTree {
       return;
     }
     if (merge.getWithChildren()) {
-      // A copy replaces the failed work that the view has below a node which it lacks.
+      // A copy replaces the writes to a node that the view lacks. The nodes that a recorded view
+      // has
+      // below it stay, because the device then displays them under the copy.
       pairNodes(id, merge.getInto()).values().stream()
           .filter(destination -> !destination.equals(merge.getInto()) && !isLive(destination))
           .toList()
-          .forEach(destination -> removeNodes(listSubtree(destination)));
+          .forEach(
+              destination ->
+                  removeNodes(isRecordedView ? List.of(destination) : listSubtree(destination)));
     }
     List<ByteString> endedIds = listEndedNodes(operation, /* includesCopies= */ true);
     if (merge.getWithChildren()) {

@@ -6,6 +6,7 @@ import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Values;
 import io.nomadtree.protocol.GuardFailure;
 import io.nomadtree.protocol.TransactionId;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** The ensured nodes that a {@code mergeWithChildren} copies to the survivor. */
@@ -27,5 +28,21 @@ class MergeCopyScriptTest extends ScriptedTestBase {
     assertThat(getNumber("/east/bolt/billing", "balance")).isEqualTo(3);
     assertCommitted(merge);
     assertThat(getNumber("/east/bolt/billing", "balance")).isEqualTo(3);
+  }
+
+  /** The view has the order below a node that it lacks, until its own merge copies that node. */
+  @Test
+  void deleteDiscardsAnOwnForwardedInsertThatARepeatedMergeHasBroughtIntoView() {
+    NodeId orders = shareEnsured(acme, "orders");
+    commit(office, tx -> tx.mergeWithChildren(acme, bolt));
+    queue(tx -> tx.insert(orders, "4711", Map.of()));
+    upload(rep);
+
+    assertCommitted(
+        queue(
+            tx -> {
+              tx.mergeWithChildren(acme, bolt);
+              tx.delete(bolt);
+            }));
   }
 }
