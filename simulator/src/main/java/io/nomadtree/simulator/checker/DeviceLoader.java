@@ -78,6 +78,7 @@ final class DeviceLoader {
       case EXPECTED_ERROR -> device.addExpectedError(event.getExpectedError());
       case VIEW -> history.addView(event.getView());
       case STORED_RETRY -> history.addStoredRetry(event.getStoredRetry());
+      case SETTLED_EPOCH -> history.markRetriesSettled(event.getSettledEpoch());
       case EPOCH -> replicaEpoch = event.getEpoch().getEpoch();
       case KIND_NOT_SET ->
           throw new IllegalArgumentException(

@@ -109,6 +109,14 @@ public final class DeviceRecorder {
   }
 
   /**
+   * Declares that the server has had the time to retry all waiting work, after the last transaction
+   * of {@code epoch}. Work that could still commit is then a violation.
+   */
+  public void recordRetriesSettled(int epoch) {
+    history.append(createEvent().setSettledEpoch(epoch));
+  }
+
+  /**
    * Records a part of a download, so that it is checked against the read grants. It is optional,
    * because it is as large as the download: the replica is checked in any case.
    */

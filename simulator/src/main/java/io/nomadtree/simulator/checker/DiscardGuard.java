@@ -142,7 +142,15 @@ final class DiscardGuard {
   private List<ByteString> listObservedNodes() {
     Operation operation = chain.getOperation();
     if (getObservedHash().isEmpty()) {
-      return List.of();
+      return chain.listEarlierOperations().stream()
+          .map(own -> Outcome.createPlain(own.transaction(), own.index()))
+          .filter(
+              plain ->
+                  plain.operation().hasInsert()
+                      || plain.operation().hasEnsure()
+                      || plain.operation().hasMove())
+          .map(Outcome::nodeId)
+          .toList();
     }
     return operation.hasDelete()
         ? operation.getDelete().getObservedNodesList()

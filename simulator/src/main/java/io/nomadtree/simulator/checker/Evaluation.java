@@ -186,10 +186,13 @@ final class Evaluation {
     };
   }
 
+  /** The insert of a fallback's node can have been skipped. */
   private void checkFallbackNodes() throws InapplicableException {
-    for (SetField set :
-        runsFallback ? FieldOperation.listOtherwise(operation) : List.<SetField>of()) {
-      requireLive(requireExisting(set.getNode()));
+    for (SetField set : FieldOperation.listOtherwise(operation)) {
+      ModelNode node = requireExisting(set.getNode());
+      if (runsFallback) {
+        requireLive(node);
+      }
     }
   }
 

@@ -223,7 +223,9 @@ final class ExpectedVerdict {
           isResentRetry() && Replay.isDismissal(previous)
               ? createWaitingVerdict(List.of(previous))
               : createGuardVerdict(new CauseSearch.Conflict(List.of(previous)));
-    } else if (chain.getOperation().getResolve().getDismissed() && hasUnseenResentRetry(id)) {
+    } else if (chain.getOperation().getResolve().getDismissed()
+        && (chain.isRecovered() || chain.isFromOtherEpoch())
+        && hasUnseenResentRetry(id)) {
       addError(ErrorCode.BASE_LOST, /* isCertain= */ true);
     }
   }

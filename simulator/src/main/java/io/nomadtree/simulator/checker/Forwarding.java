@@ -2,6 +2,7 @@ package io.nomadtree.simulator.checker;
 
 import io.nomadtree.protocol.OperationKind;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -94,16 +95,26 @@ record Forwarding(
 
   /** An ensured target that is no survivor counts as its parent. */
   private boolean isBelowSurvivorAt(long base) {
-    List<ModelNode> survivors =
-        passedNodes.stream()
-            .map(passed -> Objects.requireNonNull(passed.getPosition().ending()).into())
-            .toList();
+    List<ModelNode> survivors = listSurvivors();
     ModelNode node = target;
     while (node != null && !survivors.contains(node)) {
       Position position = node.isEnsured() ? node.getPosition() : node.findPositionAt(base);
       node = position == null ? null : position.parent();
     }
     return node != null;
+  }
+
+  /** The tombstone of a forwarded ensure stands for the merges that had forwarded its parent. */
+  private List<ModelNode> listSurvivors() {
+    List<ModelNode> survivors = new ArrayList<>();
+    for (ModelNode passed : passedNodes) {
+      if (passed.getLatestVersion().kind() == PositionVersion.Kind.FORWARD) {
+        survivors.addAll(follow(Objects.requireNonNull(passed.getParent())).listSurvivors());
+      } else {
+        survivors.add(Objects.requireNonNull(passed.getPosition().ending()).into());
+      }
+    }
+    return survivors;
   }
 
   /** Returns the live holder of the name, or the last one if it lost it by its own tombstone. */

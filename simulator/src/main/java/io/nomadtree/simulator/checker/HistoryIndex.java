@@ -37,6 +37,7 @@ final class HistoryIndex {
   private final Map<TransactionId, ViewEvent> views = new HashMap<>();
 
   private final List<TransactionRecord> storedRetries = new ArrayList<>();
+  private boolean areRetriesSettled;
   private final Epochs epochs;
   private final int epoch;
 
@@ -98,6 +99,14 @@ final class HistoryIndex {
         transactions.put(content.getId(), List.of(entry));
       }
     }
+  }
+
+  void markRetriesSettled(int settledEpoch) {
+    areRetriesSettled |= isCurrentEpoch(settledEpoch);
+  }
+
+  boolean areRetriesSettled() {
+    return areRetriesSettled;
   }
 
   void addView(ViewEvent view) {
@@ -218,7 +227,11 @@ final class HistoryIndex {
         pinRequestsByHomeKey.getOrDefault(entry.getId().getHomeKey(), List.of())) {
       boolean isSender =
           entry.getSenders().stream().anyMatch(sender -> sender.device().equals(request.device()));
-      long deadlineNanos = isSender ? entry.getSendTimeNanos() : entry.getVerdictTimeNanos();
+      // The server retries at any later time, when the sender can have advanced its pin.
+      long deadlineNanos =
+          isSender && !entry.isServerRetry()
+              ? entry.getSendTimeNanos()
+              : entry.getVerdictTimeNanos();
       if (request.oldestBase() > (isSender ? base : effectiveBase)
           && request.timeNanos() < deadlineNanos) {
         return true;

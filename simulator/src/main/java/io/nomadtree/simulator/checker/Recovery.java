@@ -8,10 +8,16 @@ import org.jspecify.annotations.Nullable;
  * The claim and stamp that the contract gives a recovered transaction.
  *
  * @param waitingAttempt the attempt from which it inherits both, or null if they are its own
+ * @param cut that of the epoch of the attempt which has the claim, or 0 if that is the current one.
+ *     The writes up to it were in the history of that attempt
  * @param isAmended whether it has an operation that {@code waitingAttempt} lacks
  */
 record Recovery(
-    Claim claim, Stamp stamp, @Nullable TransactionEntry waitingAttempt, boolean isAmended) {
+    Claim claim,
+    Stamp stamp,
+    long cut,
+    @Nullable TransactionEntry waitingAttempt,
+    boolean isAmended) {
   boolean isResend() {
     return claim.getTimestamp() != 0;
   }

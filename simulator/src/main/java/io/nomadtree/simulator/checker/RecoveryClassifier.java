@@ -114,7 +114,8 @@ final class RecoveryClassifier {
             .setSequence(entry.getTimestamp())
             .setOrigin(origin)
             .build();
-    return new Recovery(claim, stamp, null, /* isAmended= */ false);
+    return new Recovery(
+        claim, stamp, cut == Long.MAX_VALUE ? 0 : cut, null, /* isAmended= */ false);
   }
 
   private Recovery inherit(TransactionEntry waiting) {
@@ -132,7 +133,13 @@ final class RecoveryClassifier {
           history.getEpochs().getSharedTimestamp(getEpoch(waiting), getEpoch(entry)) + 1);
     }
     return new Recovery(
-        claim.build(), original.stamp(), waiting, sources == null && !isPlaceholder(content));
+        claim.build(),
+        original.stamp(),
+        Math.min(
+            original.cut(),
+            history.getEpochs().getSharedTimestamp(getEpoch(waiting), getEpoch(entry))),
+        waiting,
+        sources == null && !isPlaceholder(content));
   }
 
   private static boolean isPlaceholder(Transaction content) {

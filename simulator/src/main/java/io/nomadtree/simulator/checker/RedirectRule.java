@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** The rule of the contract for work that has missed the redirect of a retry. */
@@ -95,8 +96,7 @@ final class RedirectRule {
 
   /** The target of the last leading resolve is the first attempt. */
   private static TransactionEntry getOldestAttempt(HistoryIndex history, Chain chain) {
-    return chain.getTransaction().getOperationsList().stream()
-        .takeWhile(RedirectRule::isRetryResolve)
+    return listLeadingResolves(chain.getTransaction()).stream()
         .map(operation -> history.findTransaction(operation.getResolve().getTransaction()))
         .filter(Objects::nonNull)
         .reduce(chain.getEntry(), (_, older) -> older);
@@ -104,8 +104,20 @@ final class RedirectRule {
 
   /** Returns whether the operations up to {@code index}, and the next, all resolve attempts. */
   static boolean precedesLastLeadingResolve(Transaction transaction, int index) {
-    return index + 1
-        < transaction.getOperationsList().stream().takeWhile(RedirectRule::isRetryResolve).count();
+    return index + 1 < listLeadingResolves(transaction).size();
+  }
+
+  /** Behind the resolve of a named first attempt, one that is not replayed is an amendment. */
+  private static List<Operation> listLeadingResolves(Transaction transaction) {
+    return IntStream.range(0, transaction.getOperationsCount())
+        .takeWhile(
+            index ->
+                index == 0
+                    || !transaction.hasFirstAttempt()
+                    || transaction.getOperations(index).getIsReplayed())
+        .mapToObj(transaction::getOperations)
+        .takeWhile(RedirectRule::isRetryResolve)
+        .toList();
   }
 
   static boolean isRetry(TransactionEntry attempt) {

@@ -1,11 +1,8 @@
 package io.nomadtree.simulator.checker;
 
 import io.nomadtree.protocol.CommittedOperation;
-import io.nomadtree.protocol.ErrorCode;
-import io.nomadtree.protocol.GuardFailure;
 import io.nomadtree.protocol.Resolution;
 import io.nomadtree.protocol.Transaction;
-import io.nomadtree.protocol.Verdict;
 import io.nomadtree.simulator.checker.Findings.Counter;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -41,6 +38,8 @@ final class Replay {
             new DisplayChecker(history, tree, findings),
             new RetryChecker(history, findings),
             findings);
+    ServerRetryChecker serverRetries =
+        new ServerRetryChecker(history, tree, verdictChecker, findings);
     RealTimeOrderChecker orderChecker = new RealTimeOrderChecker(commits, findings);
     FreshnessChecker freshness = new FreshnessChecker(commits, findings);
     ObservationChecker observationChecker =
@@ -62,7 +61,7 @@ final class Replay {
         entry.setFirstAttempt(history.findTransaction(transaction.getFirstAttempt()));
       }
       if (entry.isServerRetry()) {
-        linkServerRetry(entry, transaction);
+        serverRetries.checkRetry(entry, transaction);
       }
       linkPredecessor(entry, transaction);
       Chain chain = new Chain(tree, history, entry, transaction);
@@ -82,6 +81,10 @@ final class Replay {
       if (observation instanceof Observation.Read read) {
         observationChecker.checkEndTimestamps(read);
       }
+    }
+    if (history.areRetriesSettled()) {
+      entries.forEach(
+          entry -> serverRetries.checkStillWaiting(entry, entries.getLast().getTimestamp()));
     }
     history.getResolutions().forEach(this::checkResolution);
   }
@@ -130,27 +133,6 @@ final class Replay {
     }
     long base = Math.min(transaction.getBase(), history.getSharedTimestamp(transaction.getEpoch()));
     return Math.max(base, predecessor == null ? 0 : predecessor.getTimestamp());
-  }
-
-  /** Gives a retry of the server the tokens of its waiting attempt, and checks that it was due. */
-  private void linkServerRetry(TransactionEntry entry, Transaction transaction) {
-    TransactionEntry waiting =
-        RecoveryClassifier.findWaitingAttempt(history, transaction.getFirstAttempt());
-    if (waiting != null) {
-      waiting.getSenders().forEach(sender -> entry.addSend(sender, Long.MIN_VALUE));
-    }
-    Verdict failure = waiting == null ? Verdict.getDefaultInstance() : waiting.getVerdict();
-    if (waiting == null
-        || failure.getError().getCode() != ErrorCode.BASE_LOST
-        || failure.getEpoch() != entry.getVerdict().getEpoch()
-        || failure.getGuardFailure() == GuardFailure.ALREADY_RESOLVED
-        || failure.getGuardFailure() == GuardFailure.SUCCESSOR_CONFLICT
-        || !RetryOperations.isUnchanged(waiting.decodeContent(), transaction)) {
-      findings.reportAt(
-          entry.getTimestamp(),
-          Promise.EXACTLY_ONCE,
-          entry + " is no unchanged retry of work that waits for the server");
-    }
   }
 
   private void checkBase(Chain chain) {

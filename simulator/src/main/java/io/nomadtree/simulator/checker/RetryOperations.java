@@ -2,6 +2,7 @@ package io.nomadtree.simulator.checker;
 
 import io.nomadtree.protocol.Operation;
 import io.nomadtree.protocol.Transaction;
+import io.nomadtree.protocol.TransactionId;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +39,30 @@ final class RetryOperations {
             == waiting.getOperationsCount() + (waiting.hasFirstAttempt() ? 0 : 1)
         && retry.getOperationsList().stream()
             .allMatch(operation -> operation.hasResolve() || operation.getIsReplayed());
+  }
+
+  /** Returns a retry of {@code waiting}, without a base, that replays all its operations. */
+  static Transaction createUnchanged(Transaction waiting) {
+    TransactionId first = waiting.hasFirstAttempt() ? waiting.getFirstAttempt() : waiting.getId();
+    Transaction.Builder retry =
+        Transaction.newBuilder()
+            .setId(waiting.getId().toBuilder().setNonce(~waiting.getId().getNonce()))
+            .setFirstAttempt(first)
+            .addAllRedirects(waiting.getRedirectsList());
+    retry.addOperationsBuilder().getResolveBuilder().setTransaction(first);
+    for (int index = waiting.hasFirstAttempt() ? 1 : 0;
+        index < waiting.getOperationsCount();
+        index++) {
+      Operation operation = waiting.getOperations(index);
+      Operation.Builder replayed = operation.toBuilder().setIsReplayed(true);
+      if (operation.hasInsert()) {
+        replayed
+            .getInsertBuilder()
+            .setId(ModelOperations.getNodeId(waiting.getId(), index, operation));
+      }
+      retry.addOperations(replayed);
+    }
+    return retry.build();
   }
 
   private static Operation removeObservations(Transaction transaction, int index) {

@@ -106,7 +106,7 @@ final class SuccessorSearch {
     int kind = operation.getKindCase().getNumber();
     addSuccessors(
         tree.listHistories(fact).stream()
-            .flatMap(history -> history.getVersionsAbove(0).stream())
+            .flatMap(history -> history.getVersionsAbove(recovery.cut()).stream())
             .map(Version::write)
             .filter(write -> !write.isRelative() || write.kind().getNumber() != kind));
   }
@@ -138,6 +138,7 @@ final class SuccessorSearch {
   private boolean isSuccessor(Write write) {
     Recovery other = write.transaction().getRecovery();
     return other != null
+        && write.getTimestamp() > recovery.cut()
         && !write.transaction().equals(chain.getEntry())
         && recovery.precedes(other);
   }

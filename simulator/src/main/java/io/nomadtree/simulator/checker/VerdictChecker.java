@@ -71,6 +71,16 @@ record VerdictChecker(
     }
   }
 
+  /** Returns the expected verdict of a transaction that nobody has sent. It changes nothing. */
+  ExpectedVerdict predictVerdict(Chain chain) {
+    ExpectedVerdict expected =
+        new ExpectedVerdict(history, tree, chain, new Authorization(history, tree, chain));
+    tree.beginTrial();
+    replayUntilFailure(chain, expected);
+    tree.revertTrial();
+    return expected;
+  }
+
   private void replayCommit(Chain chain, ExpectedVerdict expected) {
     retries.checkCommit(chain.getEntry(), chain.getTransaction());
 

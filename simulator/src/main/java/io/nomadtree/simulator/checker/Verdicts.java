@@ -72,7 +72,7 @@ final class Verdicts {
    * Returns the parts of {@code verdict} that the contract determines, with its lists in order. It
    * leaves out the position in commit order, the error's message, the conflict's details, the found
    * value, the other dependencies, and the missed redirects that another failure lists. Of waiting
-   * work it also leaves out the conflict, the dependency and the effective base.
+   * work it also leaves out the conflict and the effective base.
    */
   static Verdict normalize(Verdict verdict) {
     Verdict.Builder result =
@@ -99,7 +99,8 @@ final class Verdicts {
     if (verdict.hasError()) {
       result.setError(ErrorDetail.newBuilder().setCode(code));
     }
-    if (verdict.hasClaim() || code == ErrorCode.FAILED_BEFORE_RESTORE) {
+
+    if (verdict.hasClaim()) {
       result.clearEffectiveBase();
     }
     if (verdict.getStatus() == VerdictStatus.REFUSED
@@ -108,7 +109,7 @@ final class Verdicts {
       result.clearClaim().clearStamp().clearEffectiveBase();
     }
     if (code == ErrorCode.BASE_LOST) {
-      result.clearConflict().clearFoundValue().clearDependsOn();
+      result.clearConflict().clearFoundValue();
       if (verdict.getGuardFailure() == GuardFailure.GUARD_FAILURE_UNSPECIFIED) {
         // A rule can fail after the last operation, and name an earlier one.
         result.clearOperationIndex();

@@ -100,7 +100,7 @@ class ForgedDiscardTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void deleteWithoutAHashListsNoNodeThatTheChainHasPlaced(boolean isForged) {
+  void deleteWithoutAHashListsNoNodeThatAPredecessorHasPlaced(boolean isForged) {
     rep.observeNothing();
     rep.commit(insert(isForged ? ACME : BOLT, "order"));
     assertDelete(ACME, isForged);

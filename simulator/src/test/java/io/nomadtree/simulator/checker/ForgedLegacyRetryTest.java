@@ -133,7 +133,7 @@ class ForgedLegacyRetryTest {
   }
 
   @CartesianTest
-  void leadingResolvesOfTwoWorksAreUnsupported(
+  void leadingResolvesOfTwoWorksNeedANamedFirstAttempt(
       @Values(booleans = {false, true}) boolean namesFirstAttempt,
       @Values(booleans = {false, true}) boolean isCommitted) {
     Upload other = sendFailure(rep);
@@ -149,7 +149,7 @@ class ForgedLegacyRetryTest {
       rep.send(retry.build()).reject(ErrorCode.UNSUPPORTED_VERSION);
     }
 
-    scenario.assertJudged(!isCommitted);
+    scenario.assertJudged(isCommitted == namesFirstAttempt);
   }
 
   @Test

@@ -242,6 +242,20 @@ class ForgedSuccessorTest {
     assertConflictIsMissed();
   }
 
+  @Test
+  void acceptsResendPastAHigherOriginThatItsOwnHistoryAlreadyHad() {
+    clerk.commit(set(TERMS, "days", 1));
+    clerk.commit(set(TERMS, "days", 2));
+    commitSuccessor(set(ACME, "stock", 40));
+    long cut = scenario.getLastTimestamp();
+    Scenario.Device newcomer = scenario.addDevice("newcomer");
+    newcomer.advanceBase();
+    Upload sale = newcomer.commit(add(ACME, "stock", -1));
+    scenario.restoreBackup(cut);
+    newcomer.resend(sale).commit();
+    scenario.assertPasses();
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"correct", "partialList", "needlessIndex", "otherWrite", "noWrite"})
   void verdictListsEachConflictAndNamesASuccessorOfTheFirst(String variant) {

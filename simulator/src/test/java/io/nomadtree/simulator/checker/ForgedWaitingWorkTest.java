@@ -137,6 +137,19 @@ class ForgedWaitingWorkTest {
     assertThat(scenario.check().counts()).containsEntry("serverRetries", 1L);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void workStaysWaitingOnlyWhileItCannotCommit(boolean hasAccountReturned) {
+    Upload waiting = resendBeforeAccount();
+    if (hasAccountReturned) {
+      office.resend(account).commit();
+    }
+
+    office.recorder.recordRetriesSettled(waiting.verdict.getEpoch());
+
+    scenario.assertJudged(!hasAccountReturned);
+  }
+
   @Test
   void reportsRetryOfTheServerThatSkipsAnOperation() {
     Upload waiting = resendBeforeAccount();
@@ -180,24 +193,23 @@ class ForgedWaitingWorkTest {
   }
 
   @CartesianTest
-  void dismissalMustHaveSeenTheWaitingResendOfARetry(
-      @CartesianTest.Values(booleans = {false, true}) boolean hasSeenResend,
+  void dismissalOfAnEarlierEpochDoesNotEndTheWaitingResendOfARetry(
+      @CartesianTest.Values(booleans = {false, true}) boolean isFromEarlierEpoch,
       @CartesianTest.Values(booleans = {false, true}) boolean isCommitted) {
     Upload retry = loseRetry();
     clerk.commit(set(TERMS, "days", 90));
     office.resend(retry).setOperationIndex(2).reject(BASE_LOST, VALUE_CHANGED);
-    if (hasSeenResend) {
-      clerk.advanceBase();
-    }
 
-    Upload dismissal = clerk.send(dismiss(refusal.transaction.getId()));
+    // The rep has not downloaded since the restore, and the clerk has.
+    Upload dismissal =
+        (isFromEarlierEpoch ? rep : clerk).send(dismiss(refusal.transaction.getId()));
     if (isCommitted) {
       dismissal.commit();
     } else {
       dismissal.reject(BASE_LOST);
     }
 
-    scenario.assertJudged(isCommitted == hasSeenResend);
+    scenario.assertJudged(isCommitted != isFromEarlierEpoch);
   }
 
   @ParameterizedTest

@@ -34,6 +34,7 @@ final class SimulatedFleet {
   private Simulation simulation;
   private SimulatedCluster cluster;
   private DeviceRecorder operator;
+  private int restoredEpoch;
   private int recordedRetryCount;
 
   SimulatedFleet(Simulation simulation, SimulatedCluster cluster) {
@@ -61,6 +62,7 @@ final class SimulatedFleet {
     recordedRetryCount = 0;
     newCluster.getCoverage().getDecisions().enable();
     EpochOrigin origin = restore.get();
+    restoredEpoch = origin.getEpoch();
     // Devices can get verdicts in an epoch without completing a download that names its origin.
     operator =
         history.openDevice(
@@ -153,6 +155,9 @@ final class SimulatedFleet {
   /** Requires progress on a cluster without faults, and has the checker judge the history. */
   CheckResult finish() {
     drainAll();
+    if (operator != null) {
+      operator.recordRetriesSettled(restoredEpoch);
+    }
     ReadRequest request = ReadRequest.newBuilder().setPath("/").setMaxNodeCount(100_000).build();
     ReadRecorder read = devices.getFirst().getMonitor().getRecorder().startRead(request);
     read.addPage(cluster.call((node, operator) -> node.read(operator, request)));

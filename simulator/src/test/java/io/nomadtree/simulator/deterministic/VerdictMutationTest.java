@@ -91,11 +91,14 @@ class VerdictMutationTest {
         verdict -> hasFailedGuard(verdict) && verdict.getGuardFailure() != GuardFailure.CYCLE,
         verdict -> verdict.setGuardFailure(GuardFailure.CYCLE));
     addMutation("remove dependsOn", Verdict::hasDependsOn, Verdict.Builder::clearDependsOn);
+    // The contract gives waiting work no effective base.
     addMutation(
-        "remove effective base", Verdict::hasEffectiveBase, Verdict.Builder::clearEffectiveBase);
+        "remove effective base",
+        verdict -> verdict.hasEffectiveBase() && !verdict.hasClaim(),
+        Verdict.Builder::clearEffectiveBase);
     addMutation(
         "raise effective base",
-        verdict -> !isCommitted(verdict),
+        verdict -> !isCommitted(verdict) && !verdict.hasClaim(),
         verdict -> verdict.setEffectiveBase(verdict.getEffectiveBase() + 1));
   }
 
