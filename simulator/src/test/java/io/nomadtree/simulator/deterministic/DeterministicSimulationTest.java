@@ -18,6 +18,7 @@ class DeterministicSimulationTest {
   private static final int CONFLICT_SEED_COUNT = 300;
   private static final int RESEND_SEED_COUNT = 50;
   private static final int RESTORE_SEED_COUNT = 20;
+  private static final int ORDER_SEED_COUNT = 6;
 
   /** A change that stops the seeds from reaching one of these would leave the test vacuous. */
   private static final List<String> REQUIRED_EVENTS =
@@ -112,6 +113,13 @@ class DeterministicSimulationTest {
     totals.assertReached(
         List.of("seedsRebuilt", "verdictsRULE_VIOLATED", "verdictsNOT_AUTHORIZED"),
         RESEND_SEED_COUNT);
+  }
+
+  @Test
+  void keepsEachOrderOfALostMorningSync() {
+    Seeds.runEach(ORDER_SEED_COUNT, seed -> totals.addRun(OrderScenario.run(seed)));
+
+    totals.assertReached(List.of("resentOrders", "resentOrdersWithRules"), ORDER_SEED_COUNT);
   }
 
   @Test

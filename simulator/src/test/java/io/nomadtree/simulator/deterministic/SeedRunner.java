@@ -39,6 +39,8 @@ public final class SeedRunner {
           ReorderScenario::run,
           "rules",
           ReorderScenario::runWithRules,
+          "orders",
+          OrderScenario::run,
           "small",
           SmallHistory::run);
 
@@ -56,7 +58,7 @@ public final class SeedRunner {
   public static void main(String[] arguments) throws InterruptedException {
     if (arguments.length != 3 || !SCENARIOS.containsKey(arguments[0])) {
       System.err.println(
-          "usage: run-seeds full|conflict|archive|restore|resend|reorder|rules|small FIRST_SEED SEED_COUNT");
+          "usage: run-seeds full|conflict|archive|restore|resend|reorder|rules|orders|small FIRST_SEED SEED_COUNT");
       System.exit(2);
     }
     long firstSeed = Long.parseLong(arguments[1]);
