@@ -37,3 +37,5 @@ After a restore or a forced rejoin, a cursor has up to 233 characters instead of
 ## Test
 
 `FeedRestoreTest`. Three tests failed without the fix, and `repeatsTheOrderToAConsumerThatKeepsNoCursor` is expected to fail.
+
+Since 0.4.0 such a consumer is refused until it names its start; see [archive-restore.md](../archive-restore.md).

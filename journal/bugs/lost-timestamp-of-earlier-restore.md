@@ -1,6 +1,6 @@
 # A timestamp that an earlier release's restore lost is accepted
 
-Open.
+Fixed in 0.4.0, by rejecting the range up to the first verdict (`LostTimestampScriptTest`); see [archive-restore.md](../archive-restore.md). The rest describes the state before that.
 
 - **Found by:** a model's testing of the operator's tools (`lost_timestamp_of_earlier_restore`).
 - **Symptom:** after a restore by 0.2.0 and the upgrade, a read at a lost timestamp returned the backup's tree. A JSON delete with that `base` ended an order that its author had seen elsewhere.
