@@ -46,11 +46,9 @@ class ConcurrentEvaluationTest extends LargeDataTestBase {
         .isEqualTo(DEVICE_COUNT);
   }
 
-  /** After a backup, a delete reads its subtree for the hash in its receipt. */
+  /** A delete reads its subtree to compare the hash for its verdict. */
   @Test
-  void commitsSimultaneousDeletesOfLargeSubtrees() throws Exception {
-    runCommand("backup", directory.resolve("backup"));
-    List<NodeId> accounts = new ArrayList<>();
+  void commitsSimultaneousDeletesOfLargeSubtrees() throws Exception { List<NodeId> accounts = new ArrayList<>();
     while (accounts.size() < DEVICE_COUNT) {
       NodeId account = insertAccount("account" + accounts.size());
       accounts.add(account);

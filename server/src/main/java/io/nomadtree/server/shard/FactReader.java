@@ -1,12 +1,8 @@
 package io.nomadtree.server.shard;
 
 import com.google.protobuf.ByteString;
-import io.nomadtree.core.Claims;
 import io.nomadtree.core.NodeId;
-import io.nomadtree.core.Resolutions;
 import io.nomadtree.core.codec.WireWriter;
-import io.nomadtree.protocol.Resolution;
-import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.server.proto.ChangedNode;
 import io.nomadtree.server.proto.ChildrenFact;
@@ -15,10 +11,7 @@ import io.nomadtree.server.proto.FactQuery;
 import io.nomadtree.server.proto.FactSet;
 import io.nomadtree.server.proto.ReferenceWrite;
 import io.nomadtree.server.proto.SinceQuery;
-import io.nomadtree.server.proto.StoredTransaction;
 import io.nomadtree.server.proto.SubtreeFact;
-import io.nomadtree.server.proto.TransactionFact;
-import io.nomadtree.server.proto.TransactionLocation;
 import io.nomadtree.server.rpc.KeyRange;
 import io.nomadtree.server.tree.Ancestry;
 import io.nomadtree.server.tree.Cell;
@@ -89,9 +82,9 @@ final class FactReader {
       FactSet.Builder facts =
           new FactReader(reader, state.getTree().getChangeFilter(), query, parentRange)
               .readTreeFacts(query);
-      TransactionStore transactions = new TransactionStore(state.getStore());
+      TransactionFactReader transactions = new TransactionFactReader(state);
       for (TransactionId id : query.getTransactionsList()) {
-        facts.addTransactions(readTransaction(transactions, id));
+        facts.addTransactions(transactions.readTransaction(id));
       }
       return facts.setHorizon(state.getCounters().getHorizon());
     }
@@ -345,24 +338,4 @@ final class FactReader {
     facts.addChildren(fact);
   }
 
-  private static TransactionFact readTransaction(TransactionStore transactions, TransactionId id) {
-    TransactionFact.Builder fact = TransactionFact.newBuilder();
-    TransactionLocation location = transactions.loadLocation(id);
-    Resolution resolution = transactions.loadResolutionRecord(id);
-    if (location != null) {
-      StoredTransaction stored = transactions.loadTransactions(location).getFirst();
-      fact.setLocation(location.toByteString());
-      fact.setVerdict(stored.getVerdict()).setAuthor(stored.getAuthor());
-      Transaction transaction = TransactionStore.parseTransaction(stored);
-      fact.setEnvelope(TransactionStore.copyEnvelope(transaction));
-      fact.setIsRetry(Resolutions.isRetry(transaction));
-      if (Claims.isWaiting(stored.getVerdict())) {
-        fact.addAllOperationHashes(OperationHashes.computeHashes(transaction));
-      }
-    }
-    if (resolution != null) {
-      fact.setResolution(resolution);
-    }
-    return fact.build();
-  }
 }

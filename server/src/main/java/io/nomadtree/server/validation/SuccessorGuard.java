@@ -89,11 +89,29 @@ record SuccessorGuard(
           checkEnsures(tree.listReferences(pair.source(), getSince()));
           checkEnding(pair.source(), fields);
           checkNotEnded(pair.destination());
-          if (pair.isCopy() && !tree.getHistory(pair.destination()).isEmpty()) {
+          if (!pair.isCopy()) {
+checkNamesakes(pair.destination());
+} else if (!tree.getHistory(pair.destination()).isEmpty()) {
             checkFields(pair.destination(), fields);
           }
         });
     MissingFact.forEach(plan.moves(), move -> checkStructure(Fact.ofParent(move.child())));
+  }
+
+  /** The names of the survivor's children decide which nodes the merge combines. */
+  private void checkNamesakes(NodeId survivor) {
+    MissingFact.forEach(
+        listChangedChildren(survivor),
+        child -> {
+          for (Fact fact : Fact.listPosition(child)) {
+            checkVersions(fact, version -> !isCreation(child, version.writer()));
+          }
+        });
+  }
+
+  private boolean isCreation(NodeId node, Writer writer) {
+    return tree.getHistory(node).headers().stream()
+        .anyMatch(header -> header.isCreation() && header.writer().equals(writer));
   }
 
   private void checkEnding(NodeId node, Set<String> fields) {
@@ -110,9 +128,14 @@ record SuccessorGuard(
   }
 
   private void checkEdges(NodeId parent) {
+    MissingFact.forEach(
+        listChangedChildren(parent), child -> checkStructure(Fact.ofEdge(parent, child)));
+  }
+
+  private Collection<NodeId> listChangedChildren(NodeId parent) {
     Collection<NodeId> children = tree.getChildren(parent, getSince()).changed();
     tree.requireHistories(children);
-    MissingFact.forEach(children, child -> checkStructure(Fact.ofEdge(parent, child)));
+    return children;
   }
 
   private void checkEnsures(List<TreeFacts.Reference> references) {

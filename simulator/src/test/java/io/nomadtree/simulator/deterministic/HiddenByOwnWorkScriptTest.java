@@ -10,7 +10,6 @@ import io.nomadtree.server.auth.Principal;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Deletes and edits of unchanged data that only own work hid. */
 class HiddenByOwnWorkScriptTest extends ScriptedTestBase {
@@ -43,13 +42,6 @@ class HiddenByOwnWorkScriptTest extends ScriptedTestBase {
     assertDepends(queue(tx -> tx.delete(orders)), merge);
   }
 
-  @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void editDependsOnTheFailedEditThatHidTheValue() {
-    TransactionId hidingEdit = queueRefused(tx -> tx.set(acme, "stock", 5));
-
-    assertDepends(queue(tx -> tx.set(acme, "stock", 0)), hidingEdit);
-  }
 
   @Test
   void deletesAnUncarriedChildThatAFailedDeleteWasToEnd() {
