@@ -1,5 +1,7 @@
 # The order of resends
 
+[One rule](recovered-work.md) has replaced this design.
+
 ## Problem
 
 A resend was judged only by the values that its author had seen. With a recurring value or a `max`, an earlier
@@ -18,7 +20,7 @@ A model of fields compared four rules on 200,000 conflicting histories, with dev
 
 ## Decision
 
-The last rule, as far as it needs no rewritten history. [The contract](../docs/validation.md#resends) has the details.
+The last rule, as far as it needs no rewritten history. [The contract](../docs/validation.md#after-a-restore) has the details.
 
 - A device's timestamp is only a claim, so receipts are signed with a secret that backups hold. An unsigned
   receipt can send another's resend to the inbox, but never replaces it.

@@ -1,6 +1,6 @@
 # A rep's own merge reaches a node that was moved into a reassigned account
 
-Found by a model's testing of [the fix for old merges](own-merge-bypasses-grant.md), on real processes. **Open.**
+Found by a model's testing of [the fix for old merges](own-merge-bypasses-grant.md), on real processes. [Fixed since](../recovered-work.md#grants-and-causes).
 
 **How it showed.** A rep of `/west` had `/west/scratch/secret`. The office moved `/west/acme` to `/east`, and then `/east/secret` into it. On the old base, the rep merged
 `/west/scratch` into the account. An `add`, an `insert` and a `move` that named the rep's own node then landed on `/east/acme/secret`. An `insert` that names that node itself is `NOT_AUTHORIZED`.

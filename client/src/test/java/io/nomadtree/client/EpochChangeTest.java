@@ -87,7 +87,7 @@ class EpochChangeTest extends DeviceTestBase {
   @Test
   void claimsTheFirstCommitOfAStoredReceipt() {
     TransactionId id = addToTotal(1);
-    Receipt.Builder receipt = Receipt.newBuilder().setEpoch(7).setTimestamp(90);
+    Receipt.Builder receipt = Receipt.newBuilder().setTimestamp(90);
     syncWith(createVerdicts(createCommit(id, 110).setReceipt(receipt)), createEnd(110));
 
     assertThat(enterEpoch(2, BASE).getClaimsOrThrow(id.getNonce()).getTimestamp()).isEqualTo(90);

@@ -2,10 +2,10 @@ package io.nomadtree.integration.device;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.api.Test;
 import io.nomadtree.integration.commands.CommandResult;
 import io.nomadtree.server.cluster.ClusterOrigin;
 import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
 
 /**
  * Commit 6f69a246 wrote this backup after a restore. A resent order and a resent retry wait with

@@ -48,7 +48,8 @@ class ConcurrentEvaluationTest extends LargeDataTestBase {
 
   /** A delete reads its subtree to compare the hash for its verdict. */
   @Test
-  void commitsSimultaneousDeletesOfLargeSubtrees() throws Exception { List<NodeId> accounts = new ArrayList<>();
+  void commitsSimultaneousDeletesOfLargeSubtrees() throws Exception {
+    List<NodeId> accounts = new ArrayList<>();
     while (accounts.size() < DEVICE_COUNT) {
       NodeId account = insertAccount("account" + accounts.size());
       accounts.add(account);

@@ -337,5 +337,4 @@ final class FactReader {
     }
     facts.addChildren(fact);
   }
-
 }

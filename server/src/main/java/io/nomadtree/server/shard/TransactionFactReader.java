@@ -1,17 +1,17 @@
 package io.nomadtree.server.shard;
 
 import io.nomadtree.core.Claims;
-import org.jspecify.annotations.Nullable;
-import io.nomadtree.server.storage.RangeCursor;
-import io.nomadtree.protocol.Resolution;
 import io.nomadtree.core.Resolutions;
-import io.nomadtree.server.proto.StoredTransaction;
-import io.nomadtree.protocol.Transaction;
-import io.nomadtree.server.proto.TransactionFact;
-import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.core.TransactionIds;
-import io.nomadtree.server.proto.TransactionLocation;
+import io.nomadtree.protocol.Resolution;
+import io.nomadtree.protocol.Transaction;
+import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.protocol.Verdict;
+import io.nomadtree.server.proto.StoredTransaction;
+import io.nomadtree.server.proto.TransactionFact;
+import io.nomadtree.server.proto.TransactionLocation;
+import io.nomadtree.server.storage.RangeCursor;
+import org.jspecify.annotations.Nullable;
 
 /** Reads what an evaluation needs to know of the decided transactions of one shard. */
 final class TransactionFactReader {

@@ -90,8 +90,8 @@ record SuccessorGuard(
           checkEnding(pair.source(), fields);
           checkNotEnded(pair.destination());
           if (!pair.isCopy()) {
-checkNamesakes(pair.destination());
-} else if (!tree.getHistory(pair.destination()).isEmpty()) {
+            checkNamesakes(pair.destination());
+          } else if (!tree.getHistory(pair.destination()).isEmpty()) {
             checkFields(pair.destination(), fields);
           }
         });

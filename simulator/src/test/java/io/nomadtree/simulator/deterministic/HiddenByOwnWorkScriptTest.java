@@ -42,7 +42,6 @@ class HiddenByOwnWorkScriptTest extends ScriptedTestBase {
     assertDepends(queue(tx -> tx.delete(orders)), merge);
   }
 
-
   @Test
   void deletesAnUncarriedChildThatAFailedDeleteWasToEnd() {
     rep = fleet.addDevice(Principal.createAdministrator("west-rep"), new MemoryStore());

@@ -1,0 +1,91 @@
+# One rule for recovered work
+
+## Problem
+
+After a restore, devices return in any order. Release 0.3.0 [recomputed](resend-order.md) each resend into its original position, with signed receipts and about
+forty special cases. Of 92 known issues, 40 concerned restores, and seven of those were wrong values. Each fix had added a case that the next report broke.
+Every ordinary commit paid too: two HMACs, and for a delete a read of its former children.
+
+## Decision
+
+Nothing is recomputed. Recovered work stamps its writes with its position in the lost history, and an operation that would land on top of a successor's write waits.
+[The contract](../docs/validation.md#after-a-restore) went from 1,936 words to under 600. The first commit deleted 2,942 lines and added 1,344.
+The rule came from a [model](recovery-model.md). These parts differ from it, or were not in it.
+
+| Question | Options | Choice |
+|---|---|---|
+| The order within a store | The device sends its outbox sequence, or the server uses the timestamp of the upload's verdict | The timestamp. A store uploads in queue order, so the two agree, and it also exists for the outboxes of earlier SDKs |
+| Who decides that work is recovered | Each SDK, or the server | The server, once. Calling all work of an earlier epoch recovered was simpler still, but a restore that loses one second would then forbid amendments for a whole day's refusals |
+| Pending work behind a resend | Always recovered, as in the model, or only if a predecessor waits, is missing or gained a fallback | The latter. Behind repeated predecessors it has seen only its base and its own store, so nothing that precedes it can still arrive |
+| Waiting work at a further restore | Judged again, as in the model, or failed like a refusal | Failed. The lost history can hold its dismissal and the order that replaced it. It keeps its claim, so a person's retry is still checked |
+| How a person skips an operation | A flag on the operation, a list of indexes, or omission | Omission. Views, the feed and `Chain` would each have had to learn a flag. The server matches the retry against hashes of the waiting operations, which also finds amendments |
+| A waiting retry | An inbox entry of its own, or the entry of its first attempt | The first attempt's. Its nodes have that attempt's nonce, and only that `resolve` keeps the work from committing twice. A marker in place of the resolution names the waiting attempt |
+| The stamp of an `ensure` of a live node | A header, or the self-reference that a merge leaves on its survivor | The self-reference. Each live header of an ensured node opens a validity interval |
+| Grants of a lost commit | Keep them, or authorize as always | As always. A claim is unsigned, so it must confer nothing. An order for an account that only lost work had put in the territory now needs a person |
+
+A stamp's stored form omits the home key and sequence where they equal the writer's. The stored first commits of 0.3.0 then parse as stamps without a migration.
+
+## Wrong guesses
+
+- **"Unchanged" is safe whenever the base is at or below the cut.** It is not, if an acknowledged move out of a subtree now waits: the chain does not count it as pending,
+  and the following delete would discard the child. So such a predecessor loses the view.
+- **The claimed timestamp tells which cut lost it.** The scan for successors began at the highest cut below the claim. If the next epoch's clocks start lower, that is the second cut, and a
+  successor from the second backup was missed. The scan now also goes back to the cut of the work's epoch.
+- **A dismissal needs no order.** One that was pending at the restore ended a resent retry that waited, so acknowledged work was in no inbox. The first fix compared only the dismissal's base
+  with the waiting verdict. That stopped the office's new dismissals too, because an office device lists the inbox beyond its base.
+- **Forwarding needs only clause 4.** Lost work had reopened a merged ensured node, and an addition to it returned first and followed the old merge to another account. 0.3.0 had a rule with
+  timestamps for this. Now such a merge forwards no recovered work at all. Plain merges of ensured nodes are rare, and the rule is one sentence.
+- **A merge only reads its survivor.** A late rename of a namesake carried off the orders that a later merge had combined into it.
+- **The old verdict of a waiting retry is enough.** 0.3.0 stored nothing that leads from the first attempt to such a retry, so after the upgrade a person's retry inherited no claim, and added on top
+  of a later `set`. A backup written by 0.3.0 showed it. The shard now looks through the work's failed retries if there is no marker.
+- **A merge does not depend on its survivor's children.** A later merge of a namesake returned first, and the resent merge copied a child that it had combined.
+
+A model's scripts and seeds found all but the first and the one about 0.3.0, within half an hour of the first landing. The model of the rule lacks those features.
+
+## What waits that 0.3.0 committed
+
+- An edit of an uncarried field, a delete of a partly carried subtree, and a merge of a referenced node, if the base is above the cut. Accepting "unchanged since the cut" there was considered.
+  For a delete it is unsafe: a lost move can have taken a child out.
+- The earlier of two writes of one field that return in the wrong order. Usually it already waits for its observed value.
+
+## Measurements
+
+`ResentOrderRateTest` runs the real server and SDK in the simulation, with the example app's rules: an `allow` list, bounds, a seal and a `copyOf` of the price. Each rep loses one sync of 25 orders
+with three lines, on products that follow Zipf's law. After each sync the office counts a stock or changes a price, by the same law, and ships an order. Its edits are lost and resent too, which is
+the worst case: an archive keeps the office's JSON transactions.
+
+| Reps, runs | Products | Resent orders | Wait | New fallback | Office edits that wait |
+|---|---|---|---|---|---|
+| 40, 5 | 1,000, with ample stock; the office picks any alike | 5,000 | 0 | 0 | 11 of 400 |
+| 40, 50 | 200, with scarce stock | 50,000 | 0 | 11.7% | 843 of 4,000 |
+
+The first row was too easy, and was replaced by the second. An order seldom waits because a count that followed it waits first: its observed value lacks that order. But a count that waits
+withholds its restock, and that is where the new fallbacks come from. To repeat a row, run the test with `-Dnomadtree.repCount` and `-Dnomadtree.runCount`.
+
+## Operations of earlier SDKs
+
+A review listed about 170 lines that served only old programs. Reading their callers showed that three of the branches also serve today's:
+
+| Branch | Result |
+|---|---|
+| A delete without a hash | Stays. The importer sends these. Only the allowances for own placements went, so such a delete behind own inserts needs consent |
+| `expectChildren` without a hash | Stays. Both SDKs send it for a node that they do not carry |
+| An `expect` of a pin without its timestamp | Stays, for the same reason. When it is replayed, any write above its base now fails it, which closes the missed renewal |
+| A merge without a hash | Needs consent. That replaces the two checks for merges that SDK 0.1.0 had expanded or misread |
+| Hashes without timestamps or abbreviation | Deleted. The history decides, and a retry needs consent |
+| Several leading resolves | Invalid unless each but the last is a retry |
+
+## The report of unobserved writes
+
+A computed balance and a last-order number upload the same bytes, so the server cannot refuse only the first. The verdict now lists what replaced unobserved data. For edits that is free.
+A delete has to hash its whole subtree even when the history has proved it safe. In 0.3.0 each delete did that for its receipt once a backup had run, so it costs nothing new, but it is the one
+saving that the end of receipts does not bring. A flag from the SDK that says whether the view carried the whole subtree would avoid the read. It was not built.
+
+## Grants and causes
+
+- **A refusal named a merge that had only forwarded.** The search added the existence of every node that the operation named. The report was about a `repoint`, but a `move`, an `insert` with a reference,
+  and an edit of a deleted node had the same fault, and `MergeScriptTest` even asserted it. The search now adds only the nodes that the failed guard depends on.
+- **An own merge reached a reassigned account's new child.** The second attempt of [that report](bugs/own-merge-enters-reassigned-account.md) is now the rule. Its honest order goes to the inbox.
+  A node counts if it was below any survivor on the way, or a later merge with children would stop orders that commit today.
+- **A missed redirect [showed its target](bugs/missed-redirect-reveals-target.md).** It now needs a read grant on the source. The office's retry has one, and so still gets the redirect.
+- **A withdrawn grant on the root covered nodes that were created after the base.** The check skipped the path for such a grant. A restore seed found it, because a lowered base makes later nodes common.
