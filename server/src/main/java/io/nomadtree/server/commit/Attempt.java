@@ -21,6 +21,9 @@ import io.nomadtree.server.shard.Leadership;
 import io.nomadtree.server.shard.Lock;
 import io.nomadtree.server.shard.LockKey;
 import io.nomadtree.server.shard.Participant;
+import io.nomadtree.server.shard.ShardState;
+import io.nomadtree.server.validation.ChainMemory;
+import io.nomadtree.server.validation.PredecessorLoader;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -74,24 +77,19 @@ final class Attempt {
   }
 
   interface MemoryReserver {
-    /** Returns whether the attempt may hold facts and effects of these sizes. */
-    boolean tryReserve(long factBytes, long effectBytes);
+    /** Returns whether the attempt may hold {@code usage}. */
+    boolean tryReserve(EvaluationMemory.Usage usage);
   }
 
-  /** The facts or effects exceed the upload's share of the {@link EvaluationMemory}. */
+  /** What the attempt is about to hold exceeds its share of the {@link EvaluationMemory}. */
   static final class InsufficientMemory extends NomadtreeException {
     private static final long serialVersionUID = 1L;
 
-    final long factBytes;
-    final long effectBytes;
+    final transient EvaluationMemory.Usage usage;
 
-    InsufficientMemory(long factBytes, long effectBytes) {
-      super(
-          ErrorCode.OVERLOADED,
-          "the node has no memory for %d bytes of facts and %d bytes of effects"
-              .formatted(factBytes, effectBytes));
-      this.effectBytes = effectBytes;
-      this.factBytes = factBytes;
+    InsufficientMemory(EvaluationMemory.Usage usage) {
+      super(ErrorCode.OVERLOADED, "the node has no memory for " + usage);
+      this.usage = usage;
     }
   }
 
@@ -103,6 +101,7 @@ final class Attempt {
   private final Participant homeParticipant;
   private final ShardRouter router;
 
+  private final ChainMemory chainMemory;
   private final MemoryReserver memoryReserver;
 
   /** All rounds and the decision use one map, because locks are recorded by shard. */
@@ -120,6 +119,7 @@ final class Attempt {
 
   private long factBytes;
   private long optionalFactBytes;
+  private long chainHeapBytes;
 
   Attempt(
       AttemptKey key,
@@ -128,12 +128,14 @@ final class Attempt {
       Participant homeParticipant,
       ShardRouter router,
       Set<Integer> downShardIds,
+      ChainMemory chainMemory,
       MemoryReserver memoryReserver) {
     this.key = key;
     this.upload = upload;
     this.leadership = leadership;
     this.homeParticipant = homeParticipant;
     this.router = router;
+    this.chainMemory = chainMemory;
     this.memoryReserver = memoryReserver;
     shardMap = router.getShardMap();
     ancestorLoader = new AncestorLoader(upload, router, shardMap, downShardIds);
@@ -309,9 +311,25 @@ final class Attempt {
   }
 
   private void reserveMemory(long effectBytes) {
-    if (!memoryReserver.tryReserve(factBytes, effectBytes)) {
-      throw new InsufficientMemory(factBytes, effectBytes);
+    var usage = new EvaluationMemory.Usage(factBytes, effectBytes, chainHeapBytes);
+    if (!memoryReserver.tryReserve(usage)) {
+      throw new InsufficientMemory(usage);
     }
+  }
+
+  private PredecessorLoader createPredecessorLoader() {
+    ShardState state = upload.context().state();
+    return new PredecessorLoader(
+        state.getStore(),
+        upload.context().request().getHomeKey(),
+        state.getCounters().getHorizon(),
+        chainMemory,
+        heapBytes -> {
+          if (heapBytes > chainHeapBytes) {
+            chainHeapBytes = heapBytes;
+            reserveMemory(/* effectBytes= */ 0);
+          }
+        });
   }
 
   private void addAnswer(Answer answer) {
@@ -322,7 +340,8 @@ final class Attempt {
   }
 
   private void evaluate(long[] timestamps) {
-    Evaluator evaluator = new Evaluator(upload.context(), upload.chunk(), facts);
+    Evaluator evaluator =
+        new Evaluator(upload.context(), upload.chunk(), facts, createPredecessorLoader());
     List<Evaluator.Outcome> outcomes = new ArrayList<>();
     long effectBytes = 0;
     for (int i = 0; i < timestamps.length; i++) {

@@ -375,12 +375,12 @@ final class Authorizer implements AccessCheck {
   }
 
   /** Returns the parent that the insert or move which wrote {@code header} named. */
-  private static NodeId getRequestedParent(Chain.Link link, Header header) {
+  private NodeId getRequestedParent(Chain.Link link, Header header) {
     int index = header.writer().operationIndex();
-    if (!link.isForwarded(index) || link.operations.isEmpty()) {
+    DecodedOperation operation = link.isForwarded(index) ? chain.findOperation(link, index) : null;
+    if (operation == null) {
       return header.parent();
     }
-    DecodedOperation operation = link.operations.get(index);
     return operation instanceof DecodedOperation.Insertion insertion
         ? insertion.parent()
         : operation.listNamedNodes().getLast();

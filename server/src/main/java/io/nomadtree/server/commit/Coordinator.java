@@ -15,6 +15,7 @@ import io.nomadtree.server.rpc.Futures;
 import io.nomadtree.server.rpc.ShardRouter;
 import io.nomadtree.server.rpc.StaleShardMapException;
 import io.nomadtree.server.rules.SourceCache;
+import io.nomadtree.server.runtime.MemoryBudget;
 import io.nomadtree.server.shard.Leadership;
 import io.nomadtree.server.shard.Lock;
 import io.nomadtree.server.shard.LockKey;
@@ -66,7 +67,7 @@ public final class Coordinator {
   private final AttemptBatcher batcher;
   private final Set<AttemptKey> runningAttempts = ConcurrentHashMap.newKeySet();
   private final Map<Long, Deque<Runnable>> queuesByHomeKey = new HashMap<>();
-  private final Map<Long, EvaluationMemory.Reservation> reservationsByHomeKey =
+  private final Map<Long, MemoryBudget.Reservation> reservationsByHomeKey =
       new ConcurrentHashMap<>();
   private final Map<Sender, Integer> uploadCountsBySender = new ConcurrentHashMap<>();
   private final Set<Integer> downShardIds = ConcurrentHashMap.newKeySet();
@@ -125,8 +126,8 @@ public final class Coordinator {
     enqueue(
         request.getHomeKey(),
         () -> {
-          reservationsByHomeKey.put(request.getHomeKey(), memory.new Reservation(leadership));
-          loadUpload(request, estimateHeapBytes(request, 0, 0), result);
+          reservationsByHomeKey.put(request.getHomeKey(), memory.createReservation(leadership));
+          loadUpload(request, estimateHeapBytes(request, EvaluationMemory.Usage.NONE), result);
           return result;
         });
     return result;
@@ -135,16 +136,15 @@ public final class Coordinator {
   /** Call it at the end of the term, whose uploads need not complete. */
   public void close() {
     isClosed = true;
-    reservationsByHomeKey.values().forEach(EvaluationMemory.Reservation::close);
+    reservationsByHomeKey.values().forEach(MemoryBudget.Reservation::close);
   }
 
-  private long estimateHeapBytes(UploadRequest request, long factBytes, long effectBytes) {
+  private long estimateHeapBytes(UploadRequest request, EvaluationMemory.Usage usage) {
     long encodedBytes = 0;
     for (ByteString transaction : request.getTransactionsList()) {
       encodedBytes += transaction.size();
     }
-    return memory.estimateHeapBytes(
-        request.getOperationCount(), encodedBytes, factBytes, effectBytes);
+    return memory.estimateHeapBytes(request.getOperationCount(), encodedBytes, usage);
   }
 
   /** Reads the shard's state and starts the upload, once it has {@code heapBytes}. */
@@ -167,7 +167,7 @@ public final class Coordinator {
     }
   }
 
-  private EvaluationMemory.Reservation getReservation(UploadRequest request) {
+  private MemoryBudget.Reservation getReservation(UploadRequest request) {
     return Objects.requireNonNull(reservationsByHomeKey.get(request.getHomeKey()));
   }
 
@@ -230,7 +230,7 @@ public final class Coordinator {
     Deque<Runnable> queue = queuesByHomeKey.computeIfAbsent(homeKey, _ -> new ArrayDeque<>(1));
     Runnable next =
         () -> {
-          EvaluationMemory.Reservation reservation = reservationsByHomeKey.remove(homeKey);
+          MemoryBudget.Reservation reservation = reservationsByHomeKey.remove(homeKey);
           if (reservation != null) {
             reservation.close();
           }
@@ -290,7 +290,7 @@ public final class Coordinator {
             .setSequence(nextSequence.getAndIncrement())
             .build();
     UploadRequest request = upload.context().request();
-    EvaluationMemory.Reservation reservation = getReservation(request);
+    MemoryBudget.Reservation reservation = getReservation(request);
     Attempt attempt =
         new Attempt(
             key,
@@ -299,8 +299,8 @@ public final class Coordinator {
             participant,
             router,
             downShardIds,
-            (factBytes, effectBytes) ->
-                reservation.tryGrow(estimateHeapBytes(request, factBytes, effectBytes)));
+            memory.getChainMemory(),
+            usage -> reservation.tryGrow(estimateHeapBytes(request, usage)));
     Supplier<CompletableFuture<?>> firstRound = attempt.createFirstRound(earlierLocks);
     runningAttempts.add(key);
     leadership.execute(() -> batcher.add(key, earlierLocks != null, firstRound));
@@ -326,11 +326,7 @@ public final class Coordinator {
                   && blocked.outcome == PrepareResponse.Outcome.LOCK_TIMEOUT;
           if (error instanceof Attempt.InsufficientMemory insufficient) {
             // Doubling bounds the number of restarts.
-            loadUpload(
-                request,
-                estimateHeapBytes(
-                    request, 2 * insufficient.factBytes, 2 * insufficient.effectBytes),
-                result);
+            loadUpload(request, estimateHeapBytes(request, insufficient.usage.toDoubled()), result);
           } else if ((isClash || error instanceof StaleShardMapException)
               && retryCount < MAX_LOCK_RETRY_COUNT) {
             retry(upload, attempt.getLocks(), retryCount + 1, result);

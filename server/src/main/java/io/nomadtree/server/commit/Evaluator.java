@@ -25,6 +25,7 @@ import io.nomadtree.server.validation.FailedGuard;
 import io.nomadtree.server.validation.Failure;
 import io.nomadtree.server.validation.Guards;
 import io.nomadtree.server.validation.MissingFact;
+import io.nomadtree.server.validation.PredecessorLoader;
 import io.nomadtree.server.validation.RecoveredWork;
 import io.nomadtree.server.validation.TreeEffects;
 import java.util.ArrayList;
@@ -70,7 +71,11 @@ final class Evaluator {
   private final ResolutionTracker resolutions;
   private final ClaimResolver claims;
 
-  Evaluator(UploadContext upload, List<QueuedTransaction> chunk, Facts facts) {
+  Evaluator(
+      UploadContext upload,
+      List<QueuedTransaction> chunk,
+      Facts facts,
+      PredecessorLoader predecessors) {
     this.upload = upload;
     this.facts = facts;
     needs = new Needs(facts, 0);
@@ -93,7 +98,7 @@ final class Evaluator {
     }
     tree = new WorkingTree(facts, needs, nonce -> nonces.contains(nonce) && !isTaken(nonce));
 
-    chain = new Chain(upload::loadTransaction, upload.epochs());
+    chain = new Chain(predecessors, upload.epochs());
     authorizer = new Authorizer(upload, tree, chain, facts, needs);
     treeEffects = selectEffects();
     guards = new Guards(tree, treeEffects, chain, authorizer, upload.state().getCommutingRuns());

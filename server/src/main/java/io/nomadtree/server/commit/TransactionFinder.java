@@ -16,34 +16,109 @@ import io.nomadtree.protocol.TransactionRecord;
 import io.nomadtree.protocol.Verdict;
 import io.nomadtree.protocol.VerdictStatus;
 import io.nomadtree.server.proto.StoredTransaction;
+import io.nomadtree.server.proto.TransactionKeys;
 import io.nomadtree.server.rpc.KeyRange;
+import io.nomadtree.server.runtime.MemoryAccount;
+import io.nomadtree.server.runtime.MemoryBudget;
+import io.nomadtree.server.shard.IndexWindows;
 import io.nomadtree.server.shard.ShardKeys;
+import io.nomadtree.server.shard.TransactionHeads;
 import io.nomadtree.server.shard.TransactionStore;
 import io.nomadtree.server.shard.VerdictCursor;
 import io.nomadtree.server.storage.KeyValueStore;
+import io.nomadtree.server.storage.Messages;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.List;
+import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Searches the transactions whose home is on one shard. It can run on any thread. */
+/**
+ * One search of the transactions whose home is on one shard. It matches their heads, and parses
+ * operations only for the records that it returns. It can run on any thread.
+ */
 public final class TransactionFinder {
+  /** A page ends after the record with which it exceeds this. */
   public static final int MAX_PAGE_BYTES = 4 << 20;
 
-  private TransactionFinder() {}
+  /** Of the index entries that a search for the newest matches reads in one forward pass. */
+  private static final int MAX_WINDOW_ENTRY_COUNT = 256;
+
+  private record Key(long timestamp, int byteCount) {}
 
   /**
-   * Returns the first matches by timestamp. The request has a positive {@code max_record_count}.
+   * A transaction that meets the request.
+   *
+   * @param head its record, with the heads of its transactions
+   * @param latestAttempt null unless the record has one from this shard
    */
-  public static FindTransactionsResponse find(
-      KeyValueStore store, KeyRange range, FindTransactionsRequest request) {
-    if (!request.getNewestFirst()) {
-      return findOldest(store, range, request);
+  private record Match(
+      TransactionRecord head, StoredTransaction stored, @Nullable StoredTransaction latestAttempt) {
+    /** The size is at least that of the whole record. */
+    Key getKey() {
+      return new Key(
+          head.getVerdict().getTimestamp(),
+          head.getSerializedSize()
+              + stored.getTransaction().size()
+              + (latestAttempt == null ? 0 : latestAttempt.getTransaction().size()));
     }
+  }
+
+  private final KeyValueStore store;
+  private final KeyRange range;
+  private final FindTransactionsRequest request;
+  private final MemoryAccount memory;
+  private final TransactionStore transactions;
+  private final DependencyRedirects redirects = new DependencyRedirects(this::loadWork);
+
+  /** {@code request} has a transaction, or a positive {@code max_record_count}. */
+  public TransactionFinder(
+      KeyValueStore store, KeyRange range, FindTransactionsRequest request, MemoryAccount memory) {
+    this.store = store;
+    this.range = range;
+    this.request = request;
+    this.memory = memory;
+    transactions = new TransactionStore(store, memory::reserveTemporary);
+  }
+
+  /** Returns the keys of the first page of matches. */
+  public TransactionKeys findKeys() {
+    List<Key> keys = request.getNewestFirst() ? listNewestKeys() : listOldestKeys();
+    int count = countFitting(keys, request.getMaxRecordCount(), Key::byteCount);
+    TransactionKeys.Builder page = TransactionKeys.newBuilder().setHasMore(count < keys.size());
+    for (Key key : keys.subList(0, count)) {
+      page.addTimestamps(key.timestamp).addByteCounts(key.byteCount);
+    }
+    return page.build();
+  }
+
+  /** Returns the first page of matches. Without operations, each transaction is only its head. */
+  public FindTransactionsResponse findRecords(boolean includesOperations) {
     List<TransactionRecord> records = new ArrayList<>();
-    addNewest(store, range, request, records);
-    return createPage(records, request.getMaxRecordCount(), false);
+    Predicate<Match> collector = match -> records.add(loadRecord(match, includesOperations));
+    FindTransactionsResponse.Builder page = FindTransactionsResponse.newBuilder();
+    if (request.hasTransaction()) {
+      Stream.ofNullable(findMatch(request.getTransaction())).forEach(collector::test);
+      return page.addAllRecords(records).build();
+    }
+    TransactionKeys keys = findKeys();
+    List<Long> timestamps = keys.getTimestampsList();
+    if (!timestamps.isEmpty()) {
+      visitMatches(Collections.min(timestamps) - 1, Collections.max(timestamps) + 1, collector);
+    }
+    if (records.isEmpty() && keys.getHasMore()) {
+      // They were resolved between the two passes.
+      return findRecords(includesOperations);
+    }
+    return page.addAllRecords(request.getNewestFirst() ? records.reversed() : records)
+        .setHasMore(keys.getHasMore())
+        .build();
   }
 
   /** Returns the work of {@code attempt}, which has failed, for {@link DependencyRedirects}. */
@@ -59,82 +134,103 @@ public final class TransactionFinder {
     return new Work(linkedIds, work.redirects());
   }
 
-  private static DependencyRedirects createDependencyRedirects(
-      KeyValueStore store, KeyRange range) {
-    return new DependencyRedirects(
-        id -> {
-          var request = FindTransactionsRequest.newBuilder().setTransaction(id).build();
-          return findOldest(store, range, request).getRecordsList().stream()
-              .map(TransactionFinder::summarizeWork)
-              .findFirst()
-              .orElse(Work.UNKNOWN);
+  private Work loadWork(TransactionId id) {
+    var lookup = FindTransactionsRequest.getDefaultInstance();
+    Match match = new TransactionFinder(store, range, lookup, memory).findMatch(id);
+    return match == null
+        ? Work.UNKNOWN
+        : summarizeWork(loadRecord(match, /* includesOperations= */ false));
+  }
+
+  /** Returns a page of keys and at least one more, if there are so many. */
+  private List<Key> listOldestKeys() {
+    List<Key> keys = new ArrayList<>();
+    long[] byteCount = {0};
+    visitMatches(
+        request.getAfterTimestamp(),
+        getEndTimestamp(),
+        match -> {
+          boolean fits =
+              keys.size() < request.getMaxRecordCount() && byteCount[0] <= MAX_PAGE_BYTES;
+          keys.add(match.getKey());
+          byteCount[0] += keys.getLast().byteCount;
+          return fits;
         });
+    return keys;
   }
 
-  /**
-   * Adds matches, newest first, until {@code records} exceeds a page. The indexes have only forward
-   * cursors, so it bisects an interval whose matches exceed a page. That reads at most one page for
-   * each bit of a timestamp.
-   */
-  private static void addNewest(
-      KeyValueStore store,
-      KeyRange range,
-      FindTransactionsRequest request,
-      List<TransactionRecord> records) {
-    if (countFitting(records, request.getMaxRecordCount()) < records.size()) {
-      return;
+  /** As {@link #listOldestKeys}. It reads the index in windows that grow toward its beginning. */
+  private List<Key> listNewestKeys() {
+    List<Key> keys = new ArrayList<>();
+    long after = request.getAfterTimestamp();
+    long end = getEndTimestamp();
+    for (int entryCount = 1;
+        after >= 0
+            && after < end - 1
+            && countFitting(keys, request.getMaxRecordCount(), Key::byteCount) == keys.size();
+        entryCount = Math.min(2 * entryCount, MAX_WINDOW_ENTRY_COUNT)) {
+      long start = IndexWindows.findWindowStart(store, selectIndex(), after, end, entryCount);
+      Deque<Key> window = new ArrayDeque<>();
+      visitMatches(
+          start,
+          end,
+          match -> {
+            if (window.size() > request.getMaxRecordCount()) {
+              window.removeLast();
+            }
+            return window.offerFirst(match.getKey());
+          });
+      keys.addAll(window);
+      end = start + 1;
     }
-    FindTransactionsResponse page = findOldest(store, range, request);
-    if (!page.getHasMore()) {
-      records.addAll(page.getRecordsList().reversed());
-      return;
-    }
-    long first = page.getRecords(0).getVerdict().getTimestamp();
-    long middle = first + (getEndTimestamp(request) - 1 - first) / 2;
-    addNewest(store, range, request.toBuilder().setAfterTimestamp(middle).build(), records);
-    addNewest(store, range, request.toBuilder().setBeforeTimestamp(middle + 1).build(), records);
+    return keys;
   }
 
-  private static long getEndTimestamp(FindTransactionsRequest request) {
+  private long getEndTimestamp() {
     return request.getBeforeTimestamp() <= 0 ? Long.MAX_VALUE : request.getBeforeTimestamp();
   }
 
-  private static FindTransactionsResponse findOldest(
-      KeyValueStore store, KeyRange range, FindTransactionsRequest request) {
-    FindTransactionsResponse.Builder response = FindTransactionsResponse.newBuilder();
-    TransactionStore transactions = new TransactionStore(store);
-    DependencyRedirects redirects = createDependencyRedirects(store, range);
-    if (request.hasTransaction()) {
-      StoredTransaction stored = transactions.loadTransaction(request.getTransaction());
-      TransactionRecord record =
-          stored == null ? null : loadMatch(store, transactions, redirects, stored, request);
-      return (record == null ? response : response.addRecords(record)).build();
-    }
-    long byteCount = 0;
-    try (var cursor = new VerdictCursor(store, selectIndex(request), request.getAfterTimestamp())) {
-      for (StoredTransaction stored; (stored = cursor.readNext()) != null; ) {
-        if (stored.getVerdict().getTimestamp() >= getEndTimestamp(request)) {
-          break;
-        }
-        TransactionRecord record = loadMatch(store, transactions, redirects, stored, request);
-        if (record != null && range.contains(stored.getVerdict().getTransaction().getHomeKey())) {
-          if (response.getRecordsCount() == request.getMaxRecordCount()
-              || byteCount > MAX_PAGE_BYTES) {
-            return response.setHasMore(true).build();
-          }
-          byteCount += record.getSerializedSize();
-          response.addRecords(record);
+  /** Passes on the matches strictly between the timestamps, oldest first, until it gets false. */
+  private void visitMatches(long after, long end, Predicate<Match> visitor) {
+    try (var cursor = new VerdictCursor(store, selectIndex(), after, memory::reserveTemporary)) {
+      for (StoredTransaction stored;
+          (stored = cursor.readNext()) != null && stored.getVerdict().getTimestamp() < end; ) {
+        Match match =
+            range.contains(stored.getVerdict().getTransaction().getHomeKey())
+                ? findMatch(stored)
+                : null;
+        if (match != null && !visitor.test(match)) {
+          return;
         }
       }
     }
-    return response.build();
+  }
+
+  private TransactionRecord loadRecord(Match match, boolean includesOperations) {
+    int byteCount = includesOperations ? match.getKey().byteCount : match.head.getSerializedSize();
+    memory.addBytes(MemoryBudget.estimateParsedBytes(byteCount));
+    // The copies do not keep their chunks in memory.
+    TransactionRecord.Builder record =
+        Messages.parse(TransactionRecord.parser(), match.head.toByteArray()).toBuilder();
+    if (includesOperations) {
+      record.setTransaction(
+          createRecord(TransactionStore.copyTransaction(match.stored)).getTransaction());
+      if (match.latestAttempt != null) {
+        record
+            .getLatestAttemptBuilder()
+            .setTransaction(
+                createRecord(TransactionStore.copyTransaction(match.latestAttempt))
+                    .getTransaction());
+      }
+    }
+    return record.build();
   }
 
   /** Merges the pages of all shards, up to the first timestamp at which one of them is cut off. */
   public static FindTransactionsResponse merge(
-      List<FindTransactionsResponse> pages, int maxRecordCount, boolean isNewestFirst) {
+      List<FindTransactionsResponse> pages, FindTransactionsRequest request) {
     ToLongFunction<TransactionRecord> getTimestamp =
-        record -> (isNewestFirst ? -1 : 1) * record.getVerdict().getTimestamp();
+        record -> (request.getNewestFirst() ? -1 : 1) * record.getVerdict().getTimestamp();
     long lastTimestamp =
         pages.stream()
             .filter(FindTransactionsResponse::getHasMore)
@@ -147,30 +243,34 @@ public final class TransactionFinder {
             .filter(record -> getTimestamp.applyAsLong(record) <= lastTimestamp)
             .sorted(Comparator.comparingLong(getTimestamp))
             .toList();
-    return createPage(records, maxRecordCount, lastTimestamp != Long.MAX_VALUE);
+    int count =
+        countFitting(records, request.getMaxRecordCount(), TransactionRecord::getSerializedSize);
+    return FindTransactionsResponse.newBuilder()
+        .addAllRecords(records.subList(0, count))
+        .setHasMore(lastTimestamp != Long.MAX_VALUE || records.size() > count)
+        .build();
   }
 
-  private static int countFitting(List<TransactionRecord> records, int maxRecordCount) {
+  private static <T> int countFitting(List<T> items, int maxCount, ToIntFunction<T> getSize) {
     int count = 0;
     long byteCount = 0;
-    while (count < Math.min(records.size(), maxRecordCount) && byteCount <= MAX_PAGE_BYTES) {
-      byteCount += records.get(count++).getSerializedSize();
+    while (count < Math.min(items.size(), maxCount) && byteCount <= MAX_PAGE_BYTES) {
+      byteCount += getSize.applyAsInt(items.get(count++));
     }
     return count;
   }
 
-  private static FindTransactionsResponse createPage(
-      List<TransactionRecord> records, int maxRecordCount, boolean hasMore) {
-    int count = countFitting(records, maxRecordCount);
-    return FindTransactionsResponse.newBuilder()
-        .addAllRecords(records.subList(0, count))
-        .setHasMore(hasMore || records.size() > count)
-        .build();
-  }
-
   /** Returns the record of {@code stored} without its resolution. */
   public static TransactionRecord.Builder createRecord(StoredTransaction stored) {
-    Transaction transaction = TransactionStore.parseTransaction(stored);
+    return createRecord(stored, TransactionStore.parseTransaction(stored));
+  }
+
+  private static TransactionRecord.Builder createHeadRecord(StoredTransaction stored) {
+    return createRecord(stored, TransactionHeads.parseHead(stored));
+  }
+
+  private static TransactionRecord.Builder createRecord(
+      StoredTransaction stored, Transaction transaction) {
     return TransactionRecord.newBuilder()
         .setTransaction(
             stored.hasOldestAttempt()
@@ -187,7 +287,7 @@ public final class TransactionFinder {
     return Upload.getAuthorVerdict(verdict, isHidden);
   }
 
-  private static byte[] selectIndex(FindTransactionsRequest request) {
+  private byte[] selectIndex() {
     if (!request.getBusinessKey().isEmpty()) {
       return ShardKeys.TransactionIndex.BUSINESS_KEY.getPrefix(request.getBusinessKey());
     }
@@ -203,13 +303,13 @@ public final class TransactionFinder {
         .getPrefix("");
   }
 
-  private static @Nullable TransactionRecord loadMatch(
-      KeyValueStore store,
-      TransactionStore transactions,
-      DependencyRedirects redirects,
-      StoredTransaction stored,
-      FindTransactionsRequest request) {
-    TransactionRecord.Builder record = createRecord(stored);
+  private @Nullable Match findMatch(TransactionId id) {
+    StoredTransaction stored = transactions.loadTransaction(id);
+    return stored == null ? null : findMatch(stored);
+  }
+
+  private @Nullable Match findMatch(StoredTransaction stored) {
+    TransactionRecord.Builder record = createHeadRecord(stored);
     Transaction transaction = record.getTransaction();
     Resolution resolution =
         stored.getVerdict().getStatus() == VerdictStatus.COMMITTED
@@ -223,7 +323,7 @@ public final class TransactionFinder {
             && resolution == null;
     boolean isMatch =
         stored.getVerdict().getTimestamp() > request.getAfterTimestamp()
-            && stored.getVerdict().getTimestamp() < getEndTimestamp(request)
+            && stored.getVerdict().getTimestamp() < getEndTimestamp()
             && (request.getBusinessKey().isEmpty()
                 || request.getBusinessKey().equals(transaction.getMetadata().getBusinessKey()))
             && (request.getAuthor().isEmpty()
@@ -235,10 +335,12 @@ public final class TransactionFinder {
       return null;
     }
     if (!stored.getContentHash().isEmpty()) {
-      record = createRecord(transactions.recoverOldestAttempt(stored));
+      stored = transactions.recoverOldestAttempt(stored);
+      record = createHeadRecord(stored);
     }
+    StoredTransaction latestAttempt = null;
     if (request.getUnresolvedOnly()) {
-      addLatestAttempt(store, record);
+      latestAttempt = addLatestAttempt(record);
       addWaitingAttempt(transactions.loadResolutionRecord(transaction.getId()), record);
     }
     Verdict latestVerdict =
@@ -252,37 +354,45 @@ public final class TransactionFinder {
       latest.addAllDependencyRedirects(
           redirects.listRedirects(latest.getVerdict().getTransaction()));
     }
-    return (resolution == null ? record : record.setResolution(resolution)).build();
+    TransactionRecord head =
+        (resolution == null ? record : record.setResolution(resolution)).build();
+    return new Match(head, stored, head.getLatestAttempt().hasTransaction() ? latestAttempt : null);
   }
 
   /**
    * Any subject can upload a transaction that names a first attempt. That of another subject counts
-   * only if it got past its {@code resolve}, which needs the administrator role.
+   * only if it got past its {@code resolve}, which needs the administrator role. Returns the
+   * attempt that it has added, or null.
    */
-  private static void addLatestAttempt(KeyValueStore store, TransactionRecord.Builder entry) {
+  private @Nullable StoredTransaction addLatestAttempt(TransactionRecord.Builder entry) {
     TransactionId id = entry.getTransaction().getId();
     byte[] prefix = ShardKeys.TransactionIndex.FAILED_RETRIES.getPrefix(TransactionIds.format(id));
     StoredTransaction latest = null;
     List<EarlierAttempt> earlierAttempts = new ArrayList<>();
-    try (var cursor = new VerdictCursor(store, prefix, entry.getVerdict().getTimestamp())) {
+    try (var cursor =
+        new VerdictCursor(
+            store, prefix, entry.getVerdict().getTimestamp(), memory::reserveTemporary)) {
       for (StoredTransaction retry; (retry = cursor.readNext()) != null; ) {
         Verdict verdict = retry.getVerdict();
         if (verdict.getTransaction().getHomeKey() == id.getHomeKey()
             && (isPastResolve(verdict) || retry.getAuthor().equals(entry.getAuthor()))) {
-          earlierAttempts.add(
+          EarlierAttempt earlier =
               Resolutions.summarizeAttempt(
-                  latest == null ? entry.getVerdict() : latest.getVerdict()));
+                  latest == null ? entry.getVerdict() : latest.getVerdict());
+          // The copy does not keep its chunk in memory.
+          earlierAttempts.add(Messages.parse(EarlierAttempt.parser(), earlier.toByteArray()));
           latest = retry;
         }
       }
     }
     if (latest != null) {
       entry.setLatestAttempt(
-          createRecord(latest)
+          createHeadRecord(latest)
               .addAllEarlierAttempts(earlierAttempts)
               .setFirstAuthor(
                   latest.getAuthor().equals(entry.getAuthor()) ? "" : entry.getAuthor()));
     }
+    return latest;
   }
 
   /**

@@ -17,6 +17,7 @@ import io.nomadtree.server.proto.StoredTransaction;
 import io.nomadtree.server.proto.TransactionLocation;
 import io.nomadtree.server.proto.UploadRequest;
 import io.nomadtree.server.proto.UploadResponse;
+import io.nomadtree.server.shard.TransactionHeads;
 import io.nomadtree.server.shard.TransactionStore;
 import io.nomadtree.server.storage.Messages;
 import io.nomadtree.server.validation.Failure;
@@ -115,7 +116,7 @@ record Upload(
   /** Returns whether one of the two is the placeholder of the other, from the same store. */
   private static boolean isPlaceholderMatch(
       StoredTransaction stored, Transaction sent, UploadContext context) {
-    Transaction original = TransactionStore.parseTransaction(stored);
+    Transaction original = TransactionHeads.parseHead(stored);
     return (Placeholders.isPlaceholder(sent) || Placeholders.isPlaceholder(original))
         && (stored.getAuthor().equals(context.request().getSubject())
             || (sent.getStoreSecret() != 0 && sent.getStoreSecret() == original.getStoreSecret()));

@@ -18,6 +18,7 @@ import io.nomadtree.server.rules.SourceCache;
 import io.nomadtree.server.rules.SourceLoader;
 import io.nomadtree.server.shard.Epochs;
 import io.nomadtree.server.shard.ShardState;
+import io.nomadtree.server.shard.TransactionHeads;
 import io.nomadtree.server.shard.TransactionStore;
 import io.nomadtree.server.storage.Messages;
 import java.util.Objects;
@@ -113,7 +114,7 @@ record UploadContext(
   long loadOwnerSecret(long homeKey) {
     StoredTransaction oldest =
         transactions.loadOldestTransaction(homeKey, epochs.getRestoredTimestamp());
-    return oldest == null ? 0 : TransactionStore.parseTransaction(oldest).getStoreSecret();
+    return oldest == null ? 0 : TransactionHeads.parseHead(oldest).getStoreSecret();
   }
 
   /** Returns null if it is not resolved. Another subject does not learn who resolved it, or how. */

@@ -5,6 +5,7 @@ import io.nomadtree.core.Timeline;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.FindTransactionsRequest;
 import io.nomadtree.protocol.TimeCorrection;
+import io.nomadtree.server.proto.FindDetail;
 import io.nomadtree.server.proto.ShardRequest;
 import io.nomadtree.server.rpc.Futures;
 import io.nomadtree.server.rpc.ShardRouter;
@@ -69,12 +70,12 @@ record InstantResolver(ShardRouter router, ClusterTime time) {
     FindTransactionsRequest.Builder find =
         FindTransactionsRequest.newBuilder().setAfterTimestamp(timestamp).setMaxRecordCount(1);
     return router
-        .callAll(ShardRequest.newBuilder().setFind(find))
+        .callAll(ShardRequest.newBuilder().setFind(find).setFindDetail(FindDetail.KEYS))
         .thenApply(
             responses ->
                 responses.stream()
-                    .flatMap(response -> response.getFind().getRecordsList().stream())
-                    .mapToLong(record -> record.getVerdict().getTimestamp())
+                    .flatMap(response -> response.getTransactionKeys().getTimestampsList().stream())
+                    .mapToLong(Long::longValue)
                     .min());
   }
 }

@@ -1,6 +1,7 @@
 package io.nomadtree.server.download;
 
 import com.google.protobuf.ByteString;
+import io.nomadtree.server.runtime.LruCache;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.Map;

@@ -22,6 +22,7 @@ import io.nomadtree.server.proto.ScanRequest;
 import io.nomadtree.server.proto.ScanResponse;
 import io.nomadtree.server.proto.ShardRequest;
 import io.nomadtree.server.proto.ShardResponse;
+import io.nomadtree.server.rpc.BudgetedCalls;
 import io.nomadtree.server.rpc.Futures;
 import io.nomadtree.server.rpc.ShardRouter;
 import io.nomadtree.server.shard.Epochs;
@@ -48,6 +49,12 @@ public final class SnapshotRead {
 
   private static final int READ_AHEAD_BYTES = 32 << 10;
 
+  /** A call asks for this multiple of the page so far, so a small read reserves little heap. */
+  private static final int CALL_GROWTH_FACTOR = 8;
+
+  /** A result ends after the node that fills it, and also has the remaining tasks. */
+  private static final int EXCESS_RESULT_BYTES = 24 << 10;
+
   private static final int MAX_ROUNDS_PER_PAGE = 256;
 
   /** A call that reads ahead returns the task of a larger result instead. */
@@ -60,6 +67,7 @@ public final class SnapshotRead {
   private static final long MAX_PAGE_MILLIS = 1000;
 
   private final ReadServices services;
+  private final BudgetedCalls calls;
   private final Principal principal;
   private final ReadRequest request;
   private final Deque<ScanTask> tasks = new ArrayDeque<>();
@@ -78,8 +86,10 @@ public final class SnapshotRead {
   /** The encoded task of the whole read. It is empty in a token of release 0.2. */
   private ByteString topTask = ByteString.EMPTY;
 
-  private SnapshotRead(ReadServices services, Principal principal, ReadRequest request) {
+  private SnapshotRead(
+      ReadServices services, BudgetedCalls calls, Principal principal, ReadRequest request) {
     this.services = services;
+    this.calls = calls;
     this.principal = principal;
     this.request = request;
     deadlineMillis = services.clock().getMonotonicMillis() + MAX_PAGE_MILLIS;
@@ -93,7 +103,17 @@ public final class SnapshotRead {
   /** A page token does not record {@code omitsFields}. */
   public static CompletableFuture<ReadResponse> run(
       ReadServices services, Principal principal, ReadRequest request, boolean omitsFields) {
-    SnapshotRead read = new SnapshotRead(services, principal, request);
+    return services.runBudgeted(
+        calls -> readPage(services, calls, principal, request, omitsFields));
+  }
+
+  private static CompletableFuture<ReadResponse> readPage(
+      ReadServices services,
+      BudgetedCalls calls,
+      Principal principal,
+      ReadRequest request,
+      boolean omitsFields) {
+    SnapshotRead read = new SnapshotRead(services, calls, principal, request);
     read.omitsFields = omitsFields;
     return services
         .clock()
@@ -330,20 +350,26 @@ public final class SnapshotRead {
   }
 
   private void startCall(ScanTask task, boolean isReadAhead, int maxNodeCount) {
+    long pageBytes =
+        isReadAhead
+            ? READ_AHEAD_BYTES
+            : Math.min(
+                MAX_PAGE_BYTES - byteCount, READ_AHEAD_BYTES + CALL_GROWTH_FACTOR * byteCount);
     ScanRequest.Builder scan =
         ScanRequest.newBuilder()
             .setTo(response.getTimestamp())
             .setTasks(ScanTask.encode(List.of(task)))
-            .setPageBytes(isReadAhead ? READ_AHEAD_BYTES : (int) (MAX_PAGE_BYTES - byteCount))
+            .setPageBytes((int) pageBytes)
             .setIsReadAhead(isReadAhead)
             .setOmitsFields(omitsFields)
             .setMaxNodeCount(maxNodeCount)
             .setSubject(principal.subject());
     callsByTask.put(
         task,
-        services
-            .router()
-            .callOwner(task.node().placementKey(), ShardRequest.newBuilder().setScan(scan)));
+        calls.callOwner(
+            task.node().placementKey(),
+            ShardRequest.newBuilder().setScan(scan),
+            pageBytes + EXCESS_RESULT_BYTES));
   }
 
   /** Replaces the first task by its result. If that no longer fits, the task is run again. */

@@ -3,6 +3,7 @@ package io.nomadtree.server.download;
 import io.nomadtree.core.Hashes;
 import io.nomadtree.core.Scope;
 import io.nomadtree.server.proto.Anchor;
+import io.nomadtree.server.runtime.LruCache;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;

@@ -5,10 +5,13 @@ import io.nomadtree.server.commit.Coordinator;
 import io.nomadtree.server.proto.FeedPage;
 import io.nomadtree.server.proto.FeedQuery;
 import io.nomadtree.server.proto.StoredTransaction;
+import io.nomadtree.server.runtime.MemoryAccount;
+import io.nomadtree.server.runtime.MemoryBudget;
 import io.nomadtree.server.shard.Leadership;
 import io.nomadtree.server.shard.ReadGate;
 import io.nomadtree.server.shard.ShardKeys;
 import io.nomadtree.server.shard.ShardState;
+import io.nomadtree.server.shard.TransactionStore;
 import io.nomadtree.server.shard.VerdictCursor;
 import java.util.concurrent.CompletableFuture;
 
@@ -26,8 +29,10 @@ final class FeedReader {
   private final Leadership leadership;
   private final ReadGate gate;
   private final Coordinator coordinator;
+  private final MemoryBudget budget;
 
-  FeedReader(Leadership leadership, ReadGate gate, Coordinator coordinator) {
+  FeedReader(Leadership leadership, ReadGate gate, Coordinator coordinator, MemoryBudget budget) {
+    this.budget = budget;
     this.leadership = leadership;
     this.gate = gate;
     this.coordinator = coordinator;
@@ -36,14 +41,19 @@ final class FeedReader {
   CompletableFuture<FeedPage> readPage(FeedQuery query) {
     return gate.admit(query.getThrough())
         .thenComposeAsync(_ -> coordinator.awaitRunningAttempts(), leadership.getExecutor())
-        .thenApplyAsync(_ -> scanChunks(query), leadership.getEnvironment().getBulkPool());
+        .thenCompose(
+            _ ->
+                budget.supplyRestartable(
+                    leadership.getEnvironment().getBulkPool(),
+                    memory -> scanChunks(query, memory)));
   }
 
-  private FeedPage scanChunks(FeedQuery query) {
+  private FeedPage scanChunks(FeedQuery query, MemoryAccount memory) {
     ShardState state = leadership.getState();
     long after = query.getAfter() == 0 ? state.getCounters().getHorizon() : query.getAfter();
     byte[] prefix = ShardKeys.TransactionIndex.ALL.getPrefix("");
-    try (VerdictCursor cursor = new VerdictCursor(state.getStore(), prefix, after)) {
+    try (VerdictCursor cursor =
+        new VerdictCursor(state.getStore(), prefix, after, memory::reserveTemporary)) {
       // The horizon can have advanced before the cursor was opened.
       long horizon = state.getCounters().getHorizon();
       if (query.getAfter() != 0) {
@@ -51,6 +61,7 @@ final class FeedReader {
       }
       FeedPage.Builder page = FeedPage.newBuilder().setAfter(Math.max(query.getAfter(), horizon));
       long byteCount = 0;
+      int count = 0;
       for (StoredTransaction stored; (stored = cursor.readNext()) != null; ) {
         Verdict verdict = stored.getVerdict();
         if (verdict.getTimestamp() > query.getThrough()) {
@@ -58,10 +69,18 @@ final class FeedReader {
         }
         if (verdict.getTimestamp() > page.getAfter()
             && leadership.getRange().contains(verdict.getTransaction().getHomeKey())) {
-          if (page.getTransactionsCount() == query.getMaxCount() || byteCount >= MAX_PAGE_BYTES) {
+          if (count++ == query.getMaxCount() || byteCount >= MAX_PAGE_BYTES) {
+            page.getKeysBuilder().setHasMore(true);
             return page.setThrough(verdict.getTimestamp() - 1).build();
           }
-          page.addTransactions(stored);
+          if (query.getListsKeys()) {
+            page.getKeysBuilder()
+                .addTimestamps(verdict.getTimestamp())
+                .addByteCounts(stored.getSerializedSize());
+          } else {
+            memory.addBytes(stored.getSerializedSize());
+            page.addTransactions(TransactionStore.copyTransaction(stored));
+          }
           byteCount += stored.getSerializedSize();
         }
       }

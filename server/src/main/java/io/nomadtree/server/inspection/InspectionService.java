@@ -22,8 +22,11 @@ import io.nomadtree.server.proto.ShardWrites;
 import io.nomadtree.server.proto.StoreQuery;
 import io.nomadtree.server.proto.StoredRules;
 import io.nomadtree.server.proto.StoredTransaction;
+import io.nomadtree.server.proto.TransactionIdList;
 import io.nomadtree.server.rpc.ShardRouter;
 import io.nomadtree.server.rules.SourceReader;
+import io.nomadtree.server.runtime.MemoryAccount;
+import io.nomadtree.server.runtime.MemoryBudget;
 import io.nomadtree.server.shard.Leadership;
 import io.nomadtree.server.shard.ReadGate;
 import io.nomadtree.server.shard.ShardKeys;
@@ -37,6 +40,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 
@@ -50,6 +54,7 @@ public final class InspectionService {
 
   private final Leadership leadership;
   private final ReadGate gate;
+  private final MemoryBudget budget;
   private final BooleanSupplier awaitsRestore;
   private final FeedReader feed;
   private final ConsumerRegistry consumers;
@@ -61,11 +66,13 @@ public final class InspectionService {
       ReadGate gate,
       Coordinator coordinator,
       ShardRouter router,
+      MemoryBudget budget,
       BooleanSupplier awaitsRestore) {
     this.awaitsRestore = awaitsRestore;
     this.leadership = leadership;
     this.gate = gate;
-    feed = new FeedReader(leadership, gate, coordinator);
+    this.budget = budget;
+    feed = new FeedReader(leadership, gate, coordinator, budget);
     consumers = new ConsumerRegistry(leadership, gate);
     idempotencySecret = new IdempotencySecret(leadership);
     changes = new ChangePublisher(leadership, router);
@@ -106,7 +113,10 @@ public final class InspectionService {
       case HISTORY -> {
         HistoryQuery query = request.getHistory();
         yield readVersions(
-                query.getTo(), List.of(query.getNode()), reader -> reader.readHistory(query))
+                query.getTo(),
+                List.of(query.getNode()),
+                NodeComparer.MAX_PAGE_BYTES,
+                reader -> reader.readHistory(query))
             .thenComposeAsync(this::leaseNextPage, leadership.getExecutor())
             .thenApply(response::setNodeChanges);
       }
@@ -114,30 +124,39 @@ public final class InspectionService {
         ComparisonQuery query = request.getComparison();
         CompletableFuture<Void> leased = gate.requireLease(query.getFrom());
         yield readVersions(
-                query.getTo(), query.getNodesList(), reader -> reader.compareNodes(query))
+                query.getTo(),
+                query.getNodesList(),
+                NodeComparer.MAX_PAGE_BYTES,
+                reader -> reader.compareNodes(query))
             .thenCombine(leased, (changes, _) -> response.setNodeChanges(changes));
       }
       case CHILDREN -> {
         ChildQuery query = request.getChildren();
         yield readVersions(
-                query.getTimestamp(), query.getParentsList(), reader -> reader.findChildren(query))
+                query.getTimestamp(),
+                query.getParentsList(),
+                query.getSerializedSize(),
+                reader -> reader.findChildren(query))
             .thenApply(response::setChildren);
       }
       case TRANSACTION ->
-          readLatest(
-              store -> {
-                StoredTransaction stored =
-                    new TransactionStore(store).loadTransaction(request.getTransaction());
-                return stored == null ? response : response.setTransaction(stored);
+          readTransactions(
+              (transactions, memory) -> {
+                StoredTransaction stored = transactions.loadTransaction(request.getTransaction());
+                if (stored == null) {
+                  return response;
+                }
+                memory.addBytes(stored.getSerializedSize());
+                return response.setTransaction(TransactionStore.copyTransaction(stored));
               });
       case FIRST_ATTEMPTS ->
-          readLatest(
-              store -> {
-                TransactionStore transactions = new TransactionStore(store);
+          readTransactions(
+              (transactions, _) -> {
+                TransactionIdList.Builder attempts = TransactionIdList.newBuilder();
                 for (TransactionId id : request.getFirstAttempts().getIdsList()) {
-                  response.getFirstAttemptsBuilder().addIds(transactions.loadOldestAttempt(id));
+                  attempts.addIds(transactions.loadOldestAttempt(id));
                 }
-                return response;
+                return response.setFirstAttempts(attempts);
               });
       case STORE ->
           readLatest(
@@ -210,19 +229,38 @@ public final class InspectionService {
         .thenApply(_ -> leadership.getState().getRules().getStored());
   }
 
+  /** It reserves the heap of a result of {@code maxBytes} only while {@code read} runs. */
   private <T> CompletableFuture<T> readVersions(
-      long timestamp, List<ByteString> nodes, Function<VersionReader, T> read) {
+      long timestamp, List<ByteString> nodes, long maxBytes, Function<VersionReader, T> read) {
     Set<Long> partitions = new HashSet<>();
     nodes.forEach(node -> partitions.add(NodeId.of(node).placementKey()));
     return gate.admit(timestamp, partitions.stream().mapToLong(Long::longValue).toArray())
-        .thenApplyAsync(
-            _ -> {
-              ShardState state = leadership.getState();
-              try (TreeReader reader = state.getTree().openReader()) {
-                return read.apply(new VersionReader(state, reader));
-              }
-            },
-            leadership.getEnvironment().getBulkPool());
+        .thenCompose(
+            _ ->
+                readOnBulkPool(
+                    memory -> {
+                      memory.addBytes(MemoryBudget.estimateParsedBytes(maxBytes));
+                      ShardState state = leadership.getState();
+                      try (TreeReader reader = state.getTree().openReader()) {
+                        return read.apply(new VersionReader(state, reader));
+                      }
+                    }));
+  }
+
+  private <T> CompletableFuture<T> readTransactions(
+      BiFunction<TransactionStore, MemoryAccount, T> read) {
+    KeyValueStore store = leadership.getState().getStore();
+    return leadership
+        .confirm()
+        .thenCompose(
+            _ ->
+                readOnBulkPool(
+                    memory ->
+                        read.apply(new TransactionStore(store, memory::reserveTemporary), memory)));
+  }
+
+  private <T> CompletableFuture<T> readOnBulkPool(Function<MemoryAccount, T> read) {
+    return budget.supplyRestartable(leadership.getEnvironment().getBulkPool(), read);
   }
 
   private <T> CompletableFuture<T> readLatest(Function<KeyValueStore, T> read) {

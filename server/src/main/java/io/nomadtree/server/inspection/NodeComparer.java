@@ -14,7 +14,7 @@ import java.util.stream.Stream;
 
 /** Reads nodes at two timestamps, for one page of a history or comparison. Not thread-safe. */
 final class NodeComparer {
-  private static final int MAX_PAGE_BYTES = 4 << 20;
+  static final int MAX_PAGE_BYTES = 4 << 20;
 
   /** A change ends at this size, and the next page continues it. */
   private static final int MAX_CHANGE_BYTES = 16 << 20;

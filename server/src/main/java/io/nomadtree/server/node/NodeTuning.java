@@ -48,11 +48,11 @@ public record NodeTuning(
   }
 
   public NodeSettings createSettings() {
+    long heapBytes = Runtime.getRuntime().maxMemory();
     return new NodeSettings(
         createRetentionPolicy(retention, pinLifetime),
-        cacheMegabytes == null
-            ? NodeSettings.createDefault().cacheBytes()
-            : (long) cacheMegabytes << 20);
+        cacheMegabytes == null ? heapBytes * 2 / 5 : (long) cacheMegabytes << 20,
+        heapBytes / 8);
   }
 
   ReplicationOptions createReplicationOptions() {

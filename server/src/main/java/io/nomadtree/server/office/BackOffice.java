@@ -8,7 +8,6 @@ import io.nomadtree.server.json.Arguments;
 import io.nomadtree.server.sync.NodeService;
 import java.util.List;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Semaphore;
 
 /**
  * The plain JSON endpoints of docs/back-office.md. Each request blocks on its own virtual thread,
@@ -16,7 +15,6 @@ import java.util.concurrent.Semaphore;
  */
 public final class BackOffice {
   private static final Executor VIRTUAL_THREADS = Thread::startVirtualThread;
-  private static final int MAX_TRANSACTION_LOADS = 16;
 
   private interface Handler {
     ObjectNode handle(ClusterAccess cluster, Arguments request);
@@ -26,7 +24,6 @@ public final class BackOffice {
   private final ReadServices reads;
   private final ArchiveGate archiveGate;
   private final IdempotencyKeys idempotencyKeys = new IdempotencyKeys();
-  private final Semaphore transactionLoadPermits = new Semaphore(MAX_TRANSACTION_LOADS, true);
 
   public BackOffice(NodeService service, ReadServices reads, ArchiveGate archiveGate) {
     this.service = service;
@@ -83,13 +80,7 @@ public final class BackOffice {
         route,
         (principal, request, memoryReserver) ->
             handler.handle(
-                new ClusterAccess(
-                    service,
-                    reads,
-                    VIRTUAL_THREADS,
-                    principal,
-                    memoryReserver,
-                    transactionLoadPermits),
+                new ClusterAccess(service, reads, VIRTUAL_THREADS, principal, memoryReserver),
                 request));
   }
 }

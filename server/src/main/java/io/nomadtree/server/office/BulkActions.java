@@ -104,7 +104,6 @@ final class BulkActions {
                 .setAfterTimestamp(cluster.findTimestamp(request, "after").orElse(0))
                 .setBeforeTimestamp(through + 1)
                 .setMaxRecordCount(request.getLimit(DEFAULT_ENTRY_COUNT, MAX_ENTRY_COUNT)));
-    cluster.reserveReplyMemory(page.getSerializedSize(), 0);
 
     ObjectNode reply = Json.createObject().put("through", Timestamps.format(through));
     ArrayNode results = reply.putArray("results");

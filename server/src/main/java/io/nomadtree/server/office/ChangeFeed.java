@@ -6,17 +6,22 @@ import io.nomadtree.core.Timestamps;
 import io.nomadtree.protocol.TransactionRecord;
 import io.nomadtree.server.archive.ArchiveGate;
 import io.nomadtree.server.commit.TransactionFinder;
+import io.nomadtree.server.inspection.PageSelection;
 import io.nomadtree.server.json.Arguments;
 import io.nomadtree.server.json.Json;
 import io.nomadtree.server.proto.FeedPage;
 import io.nomadtree.server.proto.FeedQuery;
 import io.nomadtree.server.proto.InspectionRequest;
-import io.nomadtree.server.proto.InspectionResponse;
+import io.nomadtree.server.proto.ShardRequest;
+import io.nomadtree.server.proto.ShardResponse;
 import io.nomadtree.server.proto.StoredTransaction;
+import io.nomadtree.server.rpc.BudgetedCalls;
+import io.nomadtree.server.rpc.ShardMap;
 import io.nomadtree.server.shard.Epochs;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -96,15 +101,7 @@ final class ChangeFeed {
     if (latest <= position) {
       return;
     }
-    FeedQuery.Builder query =
-        FeedQuery.newBuilder().setAfter(position).setThrough(latest).setMaxCount(maxCount);
-    List<FeedPage> pages =
-        cluster
-            .loadTransactionPages(
-                () -> cluster.callAll(InspectionRequest.newBuilder().setFeed(query)))
-            .stream()
-            .map(InspectionResponse::getFeed)
-            .toList();
+    List<FeedPage> pages = cluster.readShards((calls, map) -> loadPages(calls, map, latest));
     long after = pages.stream().mapToLong(FeedPage::getAfter).max().orElseThrow();
     long through = pages.stream().mapToLong(FeedPage::getThrough).min().orElseThrow();
     List<StoredTransaction> candidates =
@@ -137,6 +134,49 @@ final class ChangeFeed {
       position = records.get(coveredCount).getVerdict().getTimestamp() - 1;
     }
     hasMore = position < latest;
+  }
+
+  /**
+   * Returns the parts of one page. The first has no transactions, and bounds the page for the
+   * shards that have no part in it.
+   */
+  private CompletableFuture<List<FeedPage>> loadPages(
+      BudgetedCalls calls, ShardMap map, long latest) {
+    int keyCount = PageSelection.limitKeyCount(maxCount, map);
+    FeedQuery query =
+        FeedQuery.newBuilder().setAfter(position).setThrough(latest).setMaxCount(keyCount).build();
+    return PageSelection.listKeys(
+            calls, map, wrapQuery(query.toBuilder().setListsKeys(true)), keyCount)
+        .thenApply(ChangeFeed::listPages)
+        .thenCompose(
+            listed -> {
+              // The keys do not show which transactions have the label.
+              var selection =
+                  new PageSelection(
+                      listed.stream().map(FeedPage::getKeys).toList(),
+                      /* isNewestFirst= */ false,
+                      label == null ? maxCount : Integer.MAX_VALUE,
+                      MAX_PAGE_BYTES);
+              FeedPage bounds =
+                  FeedPage.newBuilder()
+                      .setAfter(listed.stream().mapToLong(FeedPage::getAfter).max().orElseThrow())
+                      .setThrough(selection.hasMore() ? selection.getLastTimestamp() : latest)
+                      .build();
+              return selection
+                  .loadParts(
+                      calls, map, wrapQuery(query.toBuilder().setThrough(bounds.getThrough())))
+                  .thenApply(
+                      parts ->
+                          Stream.concat(Stream.of(bounds), listPages(parts).stream()).toList());
+            });
+  }
+
+  private ShardRequest.Builder wrapQuery(FeedQuery.Builder query) {
+    return cluster.wrapRequest(InspectionRequest.newBuilder().setFeed(query));
+  }
+
+  private static List<FeedPage> listPages(List<ShardResponse> responses) {
+    return responses.stream().map(response -> response.getInspection().getFeed()).toList();
   }
 
   private String formatCursor(long timestamp) {

@@ -4,6 +4,7 @@ import io.nomadtree.core.NodeId;
 import io.nomadtree.server.json.Arguments;
 import io.nomadtree.server.proto.ComparisonQuery;
 import io.nomadtree.server.proto.InspectionRequest;
+import io.nomadtree.server.proto.InspectionResponse;
 import io.nomadtree.server.proto.NodeChange;
 import java.nio.charset.StandardCharsets;
 import java.util.HexFormat;
@@ -54,10 +55,10 @@ final class ChangeParts {
       return change;
     }
     return cluster
-        .callOwner(
+        .readOwner(
             node.placementKey(),
-            InspectionRequest.newBuilder().setComparison(query.setIncludesUnchangedFields(true)))
-        .getNodeChanges()
+            InspectionRequest.newBuilder().setComparison(query.setIncludesUnchangedFields(true)),
+            InspectionResponse::getNodeChanges)
         .getChanges(0);
   }
 }

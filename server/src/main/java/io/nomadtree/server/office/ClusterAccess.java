@@ -23,21 +23,27 @@ import io.nomadtree.server.proto.ComparisonQuery;
 import io.nomadtree.server.proto.FeedQuery;
 import io.nomadtree.server.proto.InspectionRequest;
 import io.nomadtree.server.proto.InspectionResponse;
+import io.nomadtree.server.proto.NodeChange;
 import io.nomadtree.server.proto.ShardRequest;
 import io.nomadtree.server.proto.ShardResponse;
 import io.nomadtree.server.proto.StoredTransaction;
 import io.nomadtree.server.proto.TransactionIdList;
 import io.nomadtree.server.proto.Trial;
+import io.nomadtree.server.rpc.BudgetedCalls;
 import io.nomadtree.server.rpc.Futures;
 import io.nomadtree.server.rpc.ShardMap;
+import io.nomadtree.server.runtime.MemoryBudget;
 import io.nomadtree.server.shard.Epochs;
 import io.nomadtree.server.shard.TransactionStore;
 import io.nomadtree.server.sync.NodeService;
 import io.nomadtree.server.sync.SyncInput;
 import java.time.Instant;
 import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -45,7 +51,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Semaphore;
+import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
@@ -60,17 +66,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param executor runs the continuations of long reads, off the pools of the sync path
  * @param memoryReserver see {@link io.nomadtree.server.api.JsonEndpoint.Handler}
- * @param transactionLoadPermits shared by the node's requests
  */
 record ClusterAccess(
     NodeService service,
     ReadServices reads,
     Executor executor,
     Principal principal,
-    LongConsumer memoryReserver,
-    Semaphore transactionLoadPermits) {
-  /** An estimate for small operations and nodes, as parsed messages and as JSON objects. */
-  private static final int HEAP_BYTES_PER_ENCODED_BYTE = 16;
+    LongConsumer memoryReserver) {
+  /** Of the answers to one round of comparisons, besides the last answer. */
+  private static final int MAX_COMPARISON_BYTES = 4 << 20;
 
   static <T> T await(CompletableFuture<T> future) {
     try {
@@ -81,26 +85,13 @@ record ClusterAccess(
   }
 
   ClusterAccess withPrincipal(Principal other) {
-    return new ClusterAccess(
-        service, reads, executor, other, memoryReserver, transactionLoadPermits);
+    return new ClusterAccess(service, reads, executor, other, memoryReserver);
   }
 
   /** Reserves heap for a reply that holds so many bytes of messages, and characters, in all. */
   void reserveReplyMemory(long encodedBytes, long charCount) {
-    memoryReserver.accept(HEAP_BYTES_PER_ENCODED_BYTE * encodedBytes + Character.BYTES * charCount);
-  }
-
-  /**
-   * Runs a query for pages of transactions. Their size is known only once they have arrived, so few
-   * such queries run at a time.
-   */
-  <T> T loadTransactionPages(Supplier<T> query) {
-    transactionLoadPermits.acquireUninterruptibly();
-    try {
-      return query.get();
-    } finally {
-      transactionLoadPermits.release();
-    }
+    memoryReserver.accept(
+        MemoryBudget.estimateParsedBytes(encodedBytes) + Character.BYTES * charCount);
   }
 
   Epochs getEpochs() {
@@ -136,7 +127,8 @@ record ClusterAccess(
 
   /** Returns the timestamp above which every shard has its events. */
   long readFeedHorizon() {
-    FeedQuery.Builder query = FeedQuery.newBuilder().setThrough(getLatestTimestamp());
+    FeedQuery.Builder query =
+        FeedQuery.newBuilder().setThrough(getLatestTimestamp()).setListsKeys(true);
     return callAll(InspectionRequest.newBuilder().setFeed(query)).stream()
         .mapToLong(response -> response.getFeed().getAfter())
         .max()
@@ -242,11 +234,33 @@ record ClusterAccess(
     return await(NodePositions.load(reads.router(), nodes, timestamp, executor));
   }
 
-  /** Returns null if the transaction has no verdict. Checks no grants. */
+  /**
+   * Returns null if the transaction has no verdict. It reserves the heap to parse it. Checks no
+   * grants.
+   */
   @Nullable StoredTransaction findTransaction(TransactionId id) {
-    InspectionResponse response =
-        callOwner(id.getHomeKey(), InspectionRequest.newBuilder().setTransaction(id));
-    return response.hasTransaction() ? response.getTransaction() : null;
+    StoredTransaction stored = readTransaction(id, Function.identity()).orElse(null);
+    reserveReplyMemory(stored == null ? 0 : stored.getSerializedSize(), 0);
+    return stored;
+  }
+
+  /** Returns the transaction that this request has uploaded, for which it has the heap. */
+  StoredTransaction loadUploadedTransaction(TransactionId id) {
+    return readTransaction(id, Function.identity()).orElseThrow();
+  }
+
+  /**
+   * Applies {@code reader} while the node's budget covers the parsed transaction. Returns empty if
+   * that has no verdict. Checks no grants.
+   */
+  <T> Optional<T> readTransaction(TransactionId id, Function<StoredTransaction, T> reader) {
+    return readOwner(
+        id.getHomeKey(),
+        InspectionRequest.newBuilder().setTransaction(id),
+        response ->
+            response.hasTransaction()
+                ? Optional.of(reader.apply(response.getTransaction()))
+                : Optional.empty());
   }
 
   /** Returns the first attempt of each of {@code ids}, which is itself unless it is a retry. */
@@ -260,10 +274,96 @@ record ClusterAccess(
         response -> response.getFirstAttempts().getIdsList());
   }
 
+  /** For a request without side effects, whose response can be large. */
+  <T> T readOwner(
+      long placementKey,
+      InspectionRequest.Builder request,
+      Function<InspectionResponse, T> reader) {
+    return await(
+        reads.runBudgeted(
+            calls ->
+                calls
+                    .callOwner(
+                        placementKey, wrapRequest(request), BudgetedCalls.USUAL_RESPONSE_BYTES)
+                    .thenApplyAsync(response -> reader.apply(response.getInspection()), executor)));
+  }
+
+  /**
+   * Folds the response of each shard into the result of {@code createResult}. The request has no
+   * side effects, and its responses can be large.
+   */
+  <T> T foldAll(
+      InspectionRequest.Builder request,
+      Supplier<T> createResult,
+      BiConsumer<T, InspectionResponse> accumulator) {
+    return readShards(
+        (calls, shardMap) -> {
+          T result = createResult.get();
+          return calls
+              .foldResponses(
+                  shardMap.shards(),
+                  wrapRequest(request),
+                  BudgetedCalls.USUAL_RESPONSE_BYTES,
+                  response -> accumulator.accept(result, response.getInspection()))
+              .thenApply(_ -> result);
+        });
+  }
+
+  /** Runs {@code read} within the node's budget, and again if a shard has split meanwhile. */
+  <T> T readShards(BiFunction<BudgetedCalls, ShardMap, CompletableFuture<T>> read) {
+    return await(
+        reads.runBudgeted(calls -> reads.router().route(shardMap -> read.apply(calls, shardMap))));
+  }
+
+  /**
+   * Compares each of {@code nodes}, which is not empty, on its shard. If they are large it leaves
+   * some out, but never the first.
+   */
+  Map<NodeId, NodeChange> compareNodes(
+      List<NodeId> nodes, Function<List<NodeId>, ComparisonQuery.Builder> createQuery) {
+    return readShards(
+        (calls, shardMap) -> {
+          Map<ShardMap.Shard, List<NodeId>> nodesByShard =
+              nodes.stream()
+                  .collect(
+                      Collectors.groupingBy(
+                          node -> shardMap.getOwner(node.placementKey()),
+                          LinkedHashMap::new,
+                          Collectors.toList()));
+          List<List<NodeId>> groups = List.copyOf(nodesByShard.values());
+          List<ShardRequest.Builder> requests =
+              groups.stream()
+                  .map(createQuery)
+                  .map(query -> wrapRequest(InspectionRequest.newBuilder().setComparison(query)))
+                  .toList();
+          return calls
+              .callPrefix(List.copyOf(nodesByShard.keySet()), requests, MAX_COMPARISON_BYTES)
+              .thenApply(
+                  responses -> {
+                    Map<NodeId, NodeChange> changesByNode = new HashMap<>();
+                    for (int i = 0; i < responses.size(); i++) {
+                      putResults(
+                          groups.get(i),
+                          responses.get(i).getInspection().getNodeChanges().getChangesList(),
+                          changesByNode);
+                    }
+                    return changesByNode;
+                  });
+        });
+  }
+
+  private static <T, R> void putResults(List<T> items, List<R> results, Map<T, R> resultsByItem) {
+    for (int i = 0; i < results.size(); i++) {
+      resultsByItem.put(items.get(i), results.get(i));
+    }
+  }
+
+  /** For a small response. */
   InspectionResponse callOwner(long placementKey, InspectionRequest.Builder request) {
     return await(reads.router().callOwner(placementKey, wrapRequest(request))).getInspection();
   }
 
+  /** For small responses. */
   List<InspectionResponse> callAll(InspectionRequest.Builder request) {
     return await(reads.router().callAll(wrapRequest(request))).stream()
         .map(ShardResponse::getInspection)
@@ -272,7 +372,7 @@ record ClusterAccess(
 
   /**
    * Sends one request to each shard that has some of {@code items}, and returns the result of each
-   * item. A shard's results can cover only a prefix of its items.
+   * item, which must be small.
    */
   <T, R> Map<T, R> callOwners(
       Collection<T> items,
@@ -286,12 +386,9 @@ record ClusterAccess(
                 .router()
                 .call(shard, wrapRequest(createRequest.apply(shardItems)))
                 .thenAccept(
-                    response -> {
-                      List<R> results = getResults.apply(response.getInspection());
-                      for (int i = 0; i < results.size(); i++) {
-                        resultsByItem.put(shardItems.get(i), results.get(i));
-                      }
-                    });
+                    response ->
+                        putResults(
+                            shardItems, getResults.apply(response.getInspection()), resultsByItem));
     await(
         reads
             .router()
@@ -309,7 +406,7 @@ record ClusterAccess(
     return resultsByItem;
   }
 
-  private ShardRequest.Builder wrapRequest(InspectionRequest.Builder request) {
+  ShardRequest.Builder wrapRequest(InspectionRequest.Builder request) {
     return ShardRequest.newBuilder().setInspection(request.setSubject(principal.subject()));
   }
 

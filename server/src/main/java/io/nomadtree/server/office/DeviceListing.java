@@ -7,6 +7,7 @@ import io.nomadtree.server.inspection.DeviceLister;
 import io.nomadtree.server.json.Arguments;
 import io.nomadtree.server.json.Json;
 import io.nomadtree.server.proto.DeviceEntry;
+import io.nomadtree.server.proto.DeviceList;
 import io.nomadtree.server.proto.DeviceQuery;
 import io.nomadtree.server.proto.DeviceRecord;
 import io.nomadtree.server.proto.InspectionRequest;
@@ -33,15 +34,12 @@ final class DeviceListing {
         DeviceQuery.newBuilder()
             .setFirstSubject(subject.isEmpty() ? after : subject)
             .setMaxCount(maxCount + 2);
-    NavigableMap<String, DeviceEntry.Builder> entries = new TreeMap<>(DeviceLister.SUBJECT_ORDER);
-    cluster.callAll(InspectionRequest.newBuilder().setDevices(query)).stream()
-        .flatMap(response -> response.getDevices().getDevicesList().stream())
-        .filter(entry -> subject.isEmpty() || entry.getSubject().equals(subject))
-        .forEach(
-            entry ->
-                entries
-                    .computeIfAbsent(entry.getSubject(), _ -> DeviceEntry.newBuilder())
-                    .mergeFrom(entry));
+    NavigableMap<String, DeviceEntry.Builder> entries =
+        cluster.foldAll(
+            InspectionRequest.newBuilder().setDevices(query),
+            () -> new TreeMap<>(DeviceLister.SUBJECT_ORDER),
+            (lowest, response) -> addEntries(response.getDevices(), maxCount + 2, lowest));
+    entries.keySet().removeIf(listed -> !subject.isEmpty() && !listed.equals(subject));
     entries.remove(after);
     List<DeviceEntry.Builder> page = entries.values().stream().limit(maxCount).toList();
     cluster.reserveReplyMemory(
@@ -53,9 +51,22 @@ final class DeviceListing {
     return reply.put("nextAfter", entries.size() > maxCount ? page.getLast().getSubject() : null);
   }
 
+  /** Keeps the first {@code maxCount} subjects in {@code entries}. */
+  private static void addEntries(
+      DeviceList list, int maxCount, NavigableMap<String, DeviceEntry.Builder> entries) {
+    for (DeviceEntry entry : list.getDevicesList()) {
+      DeviceLister.removeOldStores(
+          entries
+              .computeIfAbsent(entry.getSubject(), _ -> DeviceEntry.newBuilder())
+              .mergeFrom(entry));
+      if (entries.size() > maxCount) {
+        entries.pollLastEntry();
+      }
+    }
+  }
+
   private static ObjectNode formatDevice(ClusterAccess cluster, DeviceEntry.Builder entry) {
-    Map<Long, DeviceRecord> recordsByHomeKey =
-        new TreeMap<>(DeviceLister.removeOldStores(entry).getStoresMap());
+    Map<Long, DeviceRecord> recordsByHomeKey = new TreeMap<>(entry.getStoresMap());
     long lastSync =
         recordsByHomeKey.values().stream().mapToLong(DeviceLister::getLastSync).max().orElse(0);
     ObjectNode device =

@@ -7,6 +7,7 @@ import io.nomadtree.protocol.Value;
 import io.nomadtree.server.json.NodeJson;
 import io.nomadtree.server.proto.ComparisonQuery;
 import io.nomadtree.server.proto.InspectionRequest;
+import io.nomadtree.server.proto.InspectionResponse;
 import io.nomadtree.server.proto.NodeChange;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -89,8 +90,10 @@ final class FieldCache {
   private NodeChange readNode(NodeId node, ComparisonQuery.Builder query) {
     query.addNodes(node.toBytes()).setTo(timestamp);
     return cluster
-        .callOwner(node.placementKey(), InspectionRequest.newBuilder().setComparison(query))
-        .getNodeChanges()
+        .readOwner(
+            node.placementKey(),
+            InspectionRequest.newBuilder().setComparison(query),
+            InspectionResponse::getNodeChanges)
         .getChanges(0);
   }
 }

@@ -13,6 +13,7 @@ import io.nomadtree.server.json.Json;
 import io.nomadtree.server.json.TransactionJson;
 import io.nomadtree.server.proto.HistoryQuery;
 import io.nomadtree.server.proto.InspectionRequest;
+import io.nomadtree.server.proto.InspectionResponse;
 import io.nomadtree.server.proto.NodeChange;
 import io.nomadtree.server.proto.NodeChanges;
 import java.util.ArrayList;
@@ -105,9 +106,11 @@ final class LaterWrites {
             .setTo(to)
             .setMaxCount(MAX_VERSIONS_PER_NODE);
     NodeChanges history =
-        cluster
-            .callOwner(node.placementKey(), InspectionRequest.newBuilder().setHistory(query))
-            .getNodeChanges();
+        cluster.readOwner(
+            node.placementKey(),
+            InspectionRequest.newBuilder().setHistory(query),
+            InspectionResponse::getNodeChanges);
+    cluster.reserveReplyMemory(0, history.getSerializedSize());
     List<NodeChange> changes =
         history.getChangesList().stream()
             .takeWhile(change -> change.getWriter().getTimestamp() > from)

@@ -102,7 +102,7 @@ final class OnlineTransaction {
     ErrorCode code = verdict.getError().getCode();
     return code == ErrorCode.NOT_FOUND
             || (code == ErrorCode.ID_REUSED && verdict.getTimestamp() == 0)
-        ? formatStored(Objects.requireNonNull(cluster.findTransaction(id)))
+        ? formatStored(cluster.loadUploadedTransaction(id))
         : formatResult(TransactionStore.listCreatedNodes(transaction, verdict), verdict);
   }
 
@@ -119,7 +119,7 @@ final class OnlineTransaction {
                 OperationParser.parseMetadata(request).toBuilder().setRequestHash(requestHash))
             .build();
     cluster.uploadTransactions(List.of(placeholder));
-    StoredTransaction stored = Objects.requireNonNull(cluster.findTransaction(id));
+    StoredTransaction stored = cluster.loadUploadedTransaction(id);
     if (TransactionStore.hasContent(stored, placeholder)) {
       throw createNotFound(String.valueOf(error.getMessage()));
     }

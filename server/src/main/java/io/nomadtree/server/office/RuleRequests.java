@@ -30,7 +30,6 @@ import io.nomadtree.server.auth.Grants;
 import io.nomadtree.server.json.Arguments;
 import io.nomadtree.server.json.Json;
 import io.nomadtree.server.proto.InspectionRequest;
-import io.nomadtree.server.proto.InspectionResponse;
 import io.nomadtree.server.proto.StoredRules;
 import io.nomadtree.server.proto.StoredTransaction;
 import io.nomadtree.server.rules.RuleParser;
@@ -41,8 +40,10 @@ import java.io.UncheckedIOException;
 import java.math.BigDecimal;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.UUID;
 
 /** The requests that set and read the rules of docs/rules.md. */
@@ -96,7 +97,7 @@ final class RuleRequests {
   static ObjectNode readRules(ClusterAccess cluster) {
     cluster.principal().checkSupportOrAdministrator();
     List<StoredRules> copies = listInstalled(cluster);
-    return formatRules(getNewest(copies), copies.stream().distinct().count() == 1);
+    return formatRules(getNewest(copies), copies.size() == 1);
   }
 
   /** Returns the rules for the caller's token, from the shard of {@code placementKey}. */
@@ -208,10 +209,14 @@ final class RuleRequests {
         .build();
   }
 
+  /** Returns the distinct rules that are the newest of some shard. */
   private static List<StoredRules> listInstalled(ClusterAccess cluster) {
-    return cluster.callAll(InspectionRequest.newBuilder().setRules(true)).stream()
-        .map(InspectionResponse::getRules)
-        .toList();
+    Set<StoredRules> copies =
+        cluster.foldAll(
+            InspectionRequest.newBuilder().setRules(true),
+            LinkedHashSet::new,
+            (distinct, response) -> distinct.add(response.getRules()));
+    return List.copyOf(copies);
   }
 
   private static StoredRules getNewest(List<StoredRules> copies) {

@@ -156,16 +156,14 @@ final class SnapshotTree {
   }
 
   private Map<NodeId, NodeChange> queryReferences(List<NodeId> batch) {
-    return cluster.callOwners(
+    return cluster.compareNodes(
         batch,
-        target -> target,
         shardTargets -> {
           ComparisonQuery.Builder query =
               ComparisonQuery.newBuilder().setTo(timestamp).setOnlyReferenceSources(true);
           shardTargets.forEach(target -> query.addNodes(target.toBytes()));
-          return InspectionRequest.newBuilder().setComparison(query);
-        },
-        response -> response.getNodeChanges().getChangesList());
+          return query;
+        });
   }
 
   /** Returns null if {@code node} is the root, or is not live. */
@@ -237,15 +235,13 @@ final class SnapshotTree {
   }
 
   private Map<NodeId, NodeChange> readNodes(List<NodeId> batch) {
-    return cluster.callOwners(
+    return cluster.compareNodes(
         batch,
-        node -> node,
         shardNodes -> {
           ComparisonQuery.Builder query = ComparisonQuery.newBuilder().setTo(timestamp);
           shardNodes.forEach(node -> query.addNodes(node.toBytes()));
-          return InspectionRequest.newBuilder().setComparison(query);
-        },
-        response -> response.getNodeChanges().getChangesList());
+          return query;
+        });
   }
 
   private void addNodeOrAbsence(NodeId id, NodeChange change) {

@@ -12,6 +12,7 @@ import io.nomadtree.protocol.CommittedOperation;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.FindTransactionsRequest;
 import io.nomadtree.protocol.FindTransactionsResponse;
+import io.nomadtree.protocol.Operation;
 import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.protocol.TransactionRecord;
 import io.nomadtree.protocol.Verdict;
@@ -25,6 +26,7 @@ import io.nomadtree.server.json.TransactionJson;
 import io.nomadtree.server.json.ValueJson;
 import io.nomadtree.server.proto.StoredTransaction;
 import io.nomadtree.server.shard.TransactionStore;
+import io.nomadtree.server.storage.Messages;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -35,6 +37,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
+import org.jspecify.annotations.Nullable;
 
 /** Lists decided transactions for the support role, each beside the operation that refused it. */
 final class TransactionListing {
@@ -43,7 +46,8 @@ final class TransactionListing {
   private static final int MAX_CONCURRENT_CALLS = 8;
   private static final int MAX_CONFLICT_BYTES = 4 << 20;
 
-  private record Conflict(CommittedOperation committed, AppliedOperation applied) {}
+  private record Conflict(
+      CommittedOperation committed, Operation operation, @Nullable NodeId createdNode) {}
 
   private TransactionListing() {}
 
@@ -67,10 +71,10 @@ final class TransactionListing {
 
   static FindTransactionsResponse findTransactions(
       ClusterAccess cluster, FindTransactionsRequest.Builder find) {
-    return cluster.loadTransactionPages(
-        () ->
-            ClusterAccess.await(
-                cluster.service().findTransactions(cluster.principal(), find.build())));
+    FindTransactionsResponse page =
+        ClusterAccess.await(cluster.service().findTransactions(cluster.principal(), find.build()));
+    cluster.reserveReplyMemory(page.getSerializedSize(), 0);
+    return page;
   }
 
   static TransactionRecord loadFailure(ClusterAccess cluster, TransactionId id) {
@@ -108,7 +112,6 @@ final class TransactionListing {
         findTransactions(
             cluster.withPrincipal(Principal.createAdministrator(cluster.principal().subject())),
             find.setMaxRecordCount(request.getLimit(DEFAULT_RECORD_COUNT, MAX_RECORD_COUNT)));
-    cluster.reserveReplyMemory(page.getSerializedSize(), 0);
     List<Conflict> loaded = new ArrayList<>();
     List<TransactionRecord> records =
         loadConflicts(
@@ -167,8 +170,7 @@ final class TransactionListing {
               .flatMap(List::stream)
               .toList();
       conflicts.addAll(loaded);
-      byteCount +=
-          loaded.stream().mapToLong(one -> one.applied.operation().getSerializedSize()).sum();
+      byteCount += loaded.stream().mapToLong(one -> one.operation.getSerializedSize()).sum();
       cluster.reserveReplyMemory(byteCount, 0);
     }
     return records.stream()
@@ -181,7 +183,7 @@ final class TransactionListing {
     Set<NodeId> nodes = new HashSet<>();
     long timestamp = 0;
     for (Conflict conflict : conflicts) {
-      nodes.addAll(OperationNodes.listRequiredNodes(conflict.applied.operation()));
+      nodes.addAll(OperationNodes.listRequiredNodes(conflict.operation));
       timestamp = Math.max(timestamp, conflict.committed.getCommitTimestamp());
     }
     NodePositions positions = cluster.loadPositions(nodes, timestamp);
@@ -204,24 +206,31 @@ final class TransactionListing {
     return Objects.requireNonNull(
         new OperationFormatter(positions, timestamp, List.of())
             .formatOperation(
-                conflict.committed.getOperationIndex(),
-                conflict.applied.operation(),
-                conflict.applied.createdNode()));
+                conflict.committed.getOperationIndex(), conflict.operation, conflict.createdNode));
   }
 
   /** Loads operations of one transaction, which can be far larger than they are. */
   private static List<Conflict> loadGroup(ClusterAccess cluster, List<CommittedOperation> group) {
-    StoredTransaction stored =
-        cluster.loadTransactionPages(
-            () -> cluster.findTransaction(group.getFirst().getTransaction()));
+    return cluster
+        .readTransaction(
+            group.getFirst().getTransaction(), stored -> selectConflicts(stored, group))
+        .orElse(List.of());
+  }
+
+  private static List<Conflict> selectConflicts(
+      StoredTransaction stored, List<CommittedOperation> group) {
     List<AppliedOperation> applied =
-        stored == null
-            ? List.of()
-            : AppliedOperation.listOperations(
-                TransactionStore.parseTransaction(stored), stored.getVerdict());
-    return group.stream()
-        .filter(committed -> committed.getOperationIndex() < applied.size())
-        .map(committed -> new Conflict(committed, applied.get(committed.getOperationIndex())))
-        .toList();
+        AppliedOperation.listOperations(
+            TransactionStore.parseTransaction(stored), stored.getVerdict());
+    List<Conflict> conflicts = new ArrayList<>();
+    for (CommittedOperation committed : group) {
+      if (committed.getOperationIndex() < applied.size()) {
+        AppliedOperation one = applied.get(committed.getOperationIndex());
+        // The copy does not keep the transaction's bytes in memory.
+        Operation operation = Messages.parse(Operation.parser(), one.operation().toByteArray());
+        conflicts.add(new Conflict(committed, operation, one.createdNode()));
+      }
+    }
+    return conflicts;
   }
 }

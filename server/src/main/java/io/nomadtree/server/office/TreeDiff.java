@@ -12,7 +12,6 @@ import io.nomadtree.server.download.ChangedNodeScan;
 import io.nomadtree.server.json.Arguments;
 import io.nomadtree.server.json.Json;
 import io.nomadtree.server.proto.ComparisonQuery;
-import io.nomadtree.server.proto.InspectionRequest;
 import io.nomadtree.server.proto.NodeChange;
 import java.util.List;
 import java.util.Map;
@@ -98,7 +97,7 @@ final class TreeDiff {
       List<NodeId> nodes = page.subList(index, Math.min(page.size(), index + NODES_PER_STEP));
       ChangeFormatter formatter =
           new ChangeFormatter(cluster.loadPositions(nodes, to), path -> path.isWithin(subtree));
-      Map<NodeId, NodeChange> states = compareNodes(nodes);
+      Map<NodeId, NodeChange> states = cluster.compareNodes(nodes, this::createQuery);
       // A shard answers for fewer nodes if they are large.
       for (NodeId node : nodes.stream().takeWhile(states::containsKey).toList()) {
         NodeChange change =
@@ -143,14 +142,6 @@ final class TreeDiff {
         && candidates.size() > maxCount + 1) {
       candidates.pollLast();
     }
-  }
-
-  private Map<NodeId, NodeChange> compareNodes(List<NodeId> nodes) {
-    return cluster.callOwners(
-        nodes,
-        node -> node,
-        shardNodes -> InspectionRequest.newBuilder().setComparison(createQuery(shardNodes)),
-        response -> response.getNodeChanges().getChangesList());
   }
 
   private ComparisonQuery.Builder createQuery(List<NodeId> nodes) {

@@ -22,6 +22,7 @@ import io.nomadtree.server.json.ValueJson;
 import io.nomadtree.server.proto.ComparisonQuery;
 import io.nomadtree.server.proto.HistoryQuery;
 import io.nomadtree.server.proto.InspectionRequest;
+import io.nomadtree.server.proto.InspectionResponse;
 import io.nomadtree.server.proto.NodeChange;
 import io.nomadtree.server.proto.NodeChanges;
 import io.nomadtree.server.proto.StoredWriter;
@@ -120,9 +121,11 @@ final class TreeRequests {
             .setAfterField(afterField)
             .setMaxCount(isFiltered ? Math.max(maxCount, MIN_SCANNED_VERSION_COUNT) : maxCount);
     NodeChanges history =
-        cluster
-            .callOwner(node.placementKey(), InspectionRequest.newBuilder().setHistory(query))
-            .getNodeChanges();
+        cluster.readOwner(
+            node.placementKey(),
+            InspectionRequest.newBuilder().setHistory(query),
+            InspectionResponse::getNodeChanges);
+    cluster.reserveReplyMemory(0, history.getSerializedSize());
     ObjectNode reply =
         Json.createObject()
             .put("node", node.toString())

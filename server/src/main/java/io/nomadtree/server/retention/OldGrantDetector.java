@@ -3,7 +3,7 @@ package io.nomadtree.server.retention;
 import io.nomadtree.core.Timestamps;
 import io.nomadtree.server.proto.StoredTransaction;
 import io.nomadtree.server.shard.ShardKeys;
-import io.nomadtree.server.shard.TransactionStore;
+import io.nomadtree.server.shard.TransactionHeads;
 import io.nomadtree.server.shard.VerdictCursor;
 import io.nomadtree.server.storage.KeyValueStore;
 import java.util.Set;
@@ -47,7 +47,7 @@ final class OldGrantDetector {
         new VerdictCursor(store, prefix, Math.max(after, lastCommitTimestamp))) {
       for (StoredTransaction stored; (stored = cursor.readNext()) != null; ) {
         long timestamp = stored.getVerdict().getTimestamp();
-        long base = TransactionStore.parseTransaction(stored).getBase();
+        long base = TransactionHeads.parseHead(stored).getBase();
         if (base > 0 && timestamp - base > minBaseAge) {
           lastCommitTimestamp = timestamp;
           subjects.add(stored.getAuthor());

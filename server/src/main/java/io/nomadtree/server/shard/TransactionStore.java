@@ -25,6 +25,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,13 +39,20 @@ public final class TransactionStore {
   private record OperationKey(TransactionId transaction, int index) {}
 
   private final KeyValueStore store;
+  private final LongConsumer chunkReserver;
   private final Map<Long, Map<OperationKey, TransactionId>> resolveTargetsByHomeKey =
       new HashMap<>(0);
   private long cachedTimestamp;
   private StoredChunk cachedChunk = StoredChunk.getDefaultInstance();
 
   public TransactionStore(KeyValueStore store) {
+    this(store, _ -> {});
+  }
+
+  /** {@code chunkReserver} gets the size of each chunk before that is decompressed. */
+  public TransactionStore(KeyValueStore store, LongConsumer chunkReserver) {
     this.store = store;
+    this.chunkReserver = chunkReserver;
   }
 
   /** Adds the chunk's record, under the timestamp of its last verdict. */
@@ -57,6 +65,16 @@ public final class TransactionStore {
 
   public static StoredChunk decodeChunk(byte[] value) {
     return Messages.parse(StoredChunk.parser(), Zstd.decompress(value));
+  }
+
+  StoredChunk reserveAndDecodeChunk(byte[] value) {
+    chunkReserver.accept(Zstd.getFrameContentSize(value));
+    return decodeChunk(value);
+  }
+
+  /** Returns a copy that does not keep the chunk of {@code stored} in memory. */
+  public static StoredTransaction copyTransaction(StoredTransaction stored) {
+    return Messages.parse(StoredTransaction.parser(), stored.toByteArray());
   }
 
   /** Returns the home key that all transactions of {@code chunk} have. */
@@ -102,7 +120,8 @@ public final class TransactionStore {
   /** Compares content, so the encoding that a device chose does not matter. */
   public static boolean hasContent(StoredTransaction stored, Transaction transaction) {
     return stored.getContentHash().isEmpty()
-        ? parseTransaction(stored).equals(transaction)
+        ? TransactionHeads.countOperations(stored) == transaction.getOperationsCount()
+            && parseTransaction(stored).equals(transaction)
         : stored.getContentHash().equals(computeHash(transaction));
   }
 
@@ -160,7 +179,7 @@ public final class TransactionStore {
       if (value == null) {
         return List.of();
       }
-      cachedChunk = decodeChunk(value);
+      cachedChunk = reserveAndDecodeChunk(value);
       cachedTimestamp = location.getChunkTimestamp();
     }
     return location.hasIndex()
@@ -184,7 +203,7 @@ public final class TransactionStore {
     stored = recoverOldestAttempt(stored);
     return stored.hasOldestAttempt()
         ? stored.getOldestAttempt()
-        : Resolutions.getOldestAttempt(parseTransaction(stored));
+        : Resolutions.getOldestAttempt(TransactionHeads.parseHead(stored));
   }
 
   /**

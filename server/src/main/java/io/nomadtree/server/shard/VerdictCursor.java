@@ -16,6 +16,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,9 +46,15 @@ public final class VerdictCursor implements AutoCloseable {
 
   /** Opens a cursor on the verdicts above {@code afterTimestamp} in the index at {@code prefix}. */
   public VerdictCursor(KeyValueStore store, byte[] prefix, long afterTimestamp) {
+    this(store, prefix, afterTimestamp, _ -> {});
+  }
+
+  /** {@code chunkReserver} gets the size of each chunk before that is decompressed. */
+  public VerdictCursor(
+      KeyValueStore store, byte[] prefix, long afterTimestamp, LongConsumer chunkReserver) {
     this.prefix = prefix;
     this.afterTimestamp = afterTimestamp;
-    transactions = new TransactionStore(store);
+    transactions = new TransactionStore(store, chunkReserver);
     holdsChunks = Arrays.equals(prefix, ShardKeys.TransactionIndex.ALL.getPrefix(""));
     List<EpochOrigin> origins = Epochs.load(store).getState().getOriginsList();
     restoredThrough = origins.isEmpty() ? 0 : origins.getLast().getTimestamp();
@@ -97,7 +104,7 @@ public final class VerdictCursor implements AutoCloseable {
 
   private List<StoredTransaction> loadEntry() {
     return holdsChunks
-        ? TransactionStore.decodeChunk(cursor.getValue()).getTransactionsList()
+        ? transactions.reserveAndDecodeChunk(cursor.getValue()).getTransactionsList()
         : transactions.loadTransactions(cursor.parseValue(TransactionLocation.parser()));
   }
 

@@ -29,7 +29,6 @@ import io.nomadtree.server.commit.AncestorCache;
 import io.nomadtree.server.commit.DecisionListeners;
 import io.nomadtree.server.commit.EvaluationMemory;
 import io.nomadtree.server.commit.FailureReasons;
-import io.nomadtree.server.commit.TransactionFinder;
 import io.nomadtree.server.download.ClusterClock;
 import io.nomadtree.server.download.PageCache;
 import io.nomadtree.server.download.ReadServices;
@@ -38,12 +37,11 @@ import io.nomadtree.server.download.StepCache;
 import io.nomadtree.server.download.TokenSigner;
 import io.nomadtree.server.proto.BackupRequest;
 import io.nomadtree.server.proto.BackupResponse;
-import io.nomadtree.server.proto.ShardRequest;
-import io.nomadtree.server.proto.ShardResponse;
 import io.nomadtree.server.rpc.Futures;
 import io.nomadtree.server.rpc.ShardRouter;
 import io.nomadtree.server.rules.SourceCache;
 import io.nomadtree.server.runtime.Environment;
+import io.nomadtree.server.runtime.MemoryBudget;
 import io.nomadtree.server.sync.NodeService.FrameSink;
 import io.nomadtree.server.time.ClockExchange;
 import io.nomadtree.server.time.ClusterTime;
@@ -95,7 +93,8 @@ public final class NodeCore implements NodeService {
             new ClusterClock(router, environment, time),
             new TokenSigner(clusterKey),
             pages,
-            environment.getCommitPool());
+            environment.getCommitPool(),
+            new MemoryBudget("reads", settings.evaluationBytes() / 2));
     archive = settings.archive();
     archiveGate = new ArchiveGate(router, services.clock(), archive);
     DecisionListeners listeners = new DecisionListeners(environment.nextRandomLong());
@@ -114,7 +113,8 @@ public final class NodeCore implements NodeService {
             new AncestorCache(router),
             new SourceCache(router),
             listeners,
-            new EvaluationMemory(Runtime.getRuntime().maxMemory() / 8),
+            new EvaluationMemory(settings.evaluationBytes()),
+            new MemoryBudget("reads of shards", settings.evaluationBytes() / 2),
             new StepCache(downloadCacheBytes / 2, pages),
             new TreeCaches(settings.cacheBytes() - downloadCacheBytes),
             settings.retention(),
@@ -228,26 +228,12 @@ public final class NodeCore implements NodeService {
     return startAsAdministrator(
         principal,
         () -> {
-          ShardRequest.Builder find =
-              ShardRequest.newBuilder()
-                  .setFind(
-                      request.toBuilder()
-                          .setMaxRecordCount(maxCount)
-                          .setReason(FailureReasons.parseReason(request.getReason())));
-          return (request.hasTransaction()
-                  ? router
-                      .callOwner(request.getTransaction().getHomeKey(), find)
-                      .thenApply(ShardResponse::getFind)
-                  : router
-                      .callAll(find)
-                      .thenApply(
-                          pages ->
-                              TransactionFinder.merge(
-                                  pages.stream().map(ShardResponse::getFind).toList(),
-                                  maxCount,
-                                  request.getNewestFirst())))
-              .thenCompose(page -> WaitingAttempts.addTransactions(router, page))
-              .thenCompose(page -> RetryResolutions.addResolutions(router, page));
+          FindTransactionsRequest find =
+              request.toBuilder()
+                  .setMaxRecordCount(maxCount)
+                  .setReason(FailureReasons.parseReason(request.getReason()))
+                  .build();
+          return services.runBudgeted(calls -> new TransactionSearch(calls, find).findPage());
         });
   }
 

@@ -7,28 +7,25 @@ import io.nomadtree.server.retention.RetentionPolicy;
  * The tunable parts of a node's protocol classes.
  *
  * @param cacheBytes the heap for decoded nodes and shared download chunks, for all shards together
+ * @param evaluationBytes the heap for usual evaluations, and again for large ones. Reads get half
+ *     as much on the node that accepts them, and again on the leaders that answer
  * @param isRestoreTarget whether the cluster serves nothing until a backup is restored into it
  */
 public record NodeSettings(
-    RetentionPolicy retention, long cacheBytes, boolean isRestoreTarget, ArchiveSettings archive) {
-  public NodeSettings(RetentionPolicy retention, long cacheBytes, boolean isRestoreTarget) {
-    this(retention, cacheBytes, isRestoreTarget, ArchiveSettings.UNCONFIGURED);
-  }
-
-  public NodeSettings(RetentionPolicy retention, long cacheBytes) {
-    this(retention, cacheBytes, false);
+    RetentionPolicy retention,
+    long cacheBytes,
+    long evaluationBytes,
+    boolean isRestoreTarget,
+    ArchiveSettings archive) {
+  public NodeSettings(RetentionPolicy retention, long cacheBytes, long evaluationBytes) {
+    this(retention, cacheBytes, evaluationBytes, false, ArchiveSettings.UNCONFIGURED);
   }
 
   public NodeSettings withRestoreTarget(boolean value) {
-    return new NodeSettings(retention, cacheBytes, value, archive);
+    return new NodeSettings(retention, cacheBytes, evaluationBytes, value, archive);
   }
 
   public NodeSettings withArchive(ArchiveSettings value) {
-    return new NodeSettings(retention, cacheBytes, isRestoreTarget, value);
-  }
-
-  /** Uses the default retention and 40% of the heap. */
-  public static NodeSettings createDefault() {
-    return new NodeSettings(RetentionPolicy.DEFAULT, Runtime.getRuntime().maxMemory() * 2 / 5);
+    return new NodeSettings(retention, cacheBytes, evaluationBytes, isRestoreTarget, value);
   }
 }

@@ -8,6 +8,7 @@ import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.protocol.TransactionRecord;
 import io.nomadtree.protocol.VerdictStatus;
+import io.nomadtree.server.proto.FindDetail;
 import io.nomadtree.server.proto.ShardRequest;
 import io.nomadtree.server.rpc.ShardRouter;
 import java.util.ArrayList;
@@ -21,7 +22,7 @@ final class RetryResolutions {
 
   private RetryResolutions() {}
 
-  /** Reads one first attempt at a time, because each can have megabytes. */
+  /** Reads one first attempt at a time, because its shard decompresses a chunk for each. */
   static CompletableFuture<FindTransactionsResponse> addResolutions(
       ShardRouter router, FindTransactionsResponse page) {
     FindTransactionsResponse.Builder result = page.toBuilder();
@@ -74,7 +75,9 @@ final class RetryResolutions {
     FindTransactionsRequest.Builder find =
         FindTransactionsRequest.newBuilder().setTransaction(firstAttempt).setMaxRecordCount(1);
     return router
-        .callOwner(firstAttempt.getHomeKey(), ShardRequest.newBuilder().setFind(find))
+        .callOwner(
+            firstAttempt.getHomeKey(),
+            ShardRequest.newBuilder().setFind(find).setFindDetail(FindDetail.HEADS))
         .thenAccept(
             response ->
                 response.getFind().getRecordsList().stream()

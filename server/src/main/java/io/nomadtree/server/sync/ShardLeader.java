@@ -22,6 +22,7 @@ import io.nomadtree.server.download.StepCache;
 import io.nomadtree.server.inspection.InspectionService;
 import io.nomadtree.server.migration.LegacyTransactionIds;
 import io.nomadtree.server.migration.RetryLinkMigration;
+import io.nomadtree.server.proto.FindDetail;
 import io.nomadtree.server.proto.ShardRequest;
 import io.nomadtree.server.proto.ShardResponse;
 import io.nomadtree.server.retention.DeviceRegistry;
@@ -34,6 +35,8 @@ import io.nomadtree.server.retry.RetryService;
 import io.nomadtree.server.rpc.Futures;
 import io.nomadtree.server.rpc.ShardRouter;
 import io.nomadtree.server.rules.SourceCache;
+import io.nomadtree.server.runtime.MemoryAccount;
+import io.nomadtree.server.runtime.MemoryBudget;
 import io.nomadtree.server.shard.Leadership;
 import io.nomadtree.server.shard.Participant;
 import io.nomadtree.server.shard.ReadGate;
@@ -63,6 +66,7 @@ final class ShardLeader {
       SourceCache sources,
       DecisionListeners listeners,
       EvaluationMemory evaluationMemory,
+      MemoryBudget readMemory,
       StepCache stepCache,
       TreeCaches treeCaches,
       RetentionPolicy retention,
@@ -70,6 +74,7 @@ final class ShardLeader {
       ArchiveSettings archive) {}
 
   private final Leadership leadership;
+  private final MemoryBudget readMemory;
   private final boolean hasUnfinishedOverride;
   private final Participant participant;
   private final Coordinator coordinator;
@@ -86,6 +91,7 @@ final class ShardLeader {
 
   ShardLeader(Leadership leadership, Shared shared) {
     this.leadership = leadership;
+    readMemory = shared.readMemory;
     ShardRouter router = shared.router;
     participant = new Participant(leadership, router);
     coordinator =
@@ -110,7 +116,8 @@ final class ShardLeader {
         new ShardArchiver(
             leadership, gate, coordinator, router, shared.archive, backups::awaitsRestore);
     inspection =
-        new InspectionService(leadership, gate, coordinator, router, backups::awaitsRestore);
+        new InspectionService(
+            leadership, gate, coordinator, router, readMemory, backups::awaitsRestore);
     retries = new RetryService(leadership, router, shared.clock);
     meter = new ShardMeter(leadership);
     if (!backups.awaitsRestore()) {
@@ -219,6 +226,17 @@ final class ShardLeader {
     }
   }
 
+  private ShardResponse findTransactions(ShardRequest request, MemoryAccount memory) {
+    var finder =
+        new TransactionFinder(
+            leadership.getState().getStore(), leadership.getRange(), request.getFind(), memory);
+    ShardResponse.Builder response = ShardResponse.newBuilder();
+    return (request.getFindDetail() == FindDetail.KEYS
+            ? response.setTransactionKeys(finder.findKeys())
+            : response.setFind(finder.findRecords(request.getFindDetail() == FindDetail.RECORDS)))
+        .build();
+  }
+
   private static boolean isRead(ShardRequest request) {
     return switch (request.getInspection().getKindCase()) {
       case FEED, HISTORY, COMPARISON, CHILDREN, CHANGES, SOURCES -> true;
@@ -293,16 +311,11 @@ final class ShardLeader {
       case FIND ->
           leadership
               .confirm()
-              .thenApplyAsync(
+              .thenCompose(
                   _ ->
-                      response
-                          .setFind(
-                              TransactionFinder.find(
-                                  leadership.getState().getStore(),
-                                  leadership.getRange(),
-                                  request.getFind()))
-                          .build(),
-                  leadership.getEnvironment().getBulkPool());
+                      readMemory.supplyRestartable(
+                          leadership.getEnvironment().getBulkPool(),
+                          memory -> findTransactions(request, memory)));
       case UPDATE_DEVICE -> devices.update(request.getUpdateDevice()).thenApply(_ -> EMPTY);
       case PINS ->
           devices

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.nomadtree.protocol.ReplicaStatus;
 import io.nomadtree.server.proto.ShardRequest;
 import io.nomadtree.server.proto.ShardResponse;
+import io.nomadtree.server.rpc.BudgetedCalls;
 import io.nomadtree.server.rpc.KeyRange;
 import io.nomadtree.server.runtime.Environment;
 import io.nomadtree.server.shard.Leadership;
@@ -67,7 +68,10 @@ final class ShardReplica extends GroupReplica {
 
   @Override
   protected CompletableFuture<ShardResponse> serve(ShardRequest request) {
-    return Objects.requireNonNull(leader).admit(request);
+    CompletableFuture<ShardResponse> response = Objects.requireNonNull(leader).admit(request);
+    return request.getMaxResponseBytes() == 0
+        ? response
+        : response.thenApply(whole -> BudgetedCalls.limitResponse(request, whole));
   }
 
   @Override

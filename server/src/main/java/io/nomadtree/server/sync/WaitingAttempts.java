@@ -7,8 +7,8 @@ import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.protocol.TransactionRecord;
 import io.nomadtree.server.commit.TransactionFinder;
 import io.nomadtree.server.proto.ShardRequest;
+import io.nomadtree.server.rpc.BudgetedCalls;
 import io.nomadtree.server.rpc.Futures;
-import io.nomadtree.server.rpc.ShardRouter;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -18,19 +18,19 @@ import java.util.concurrent.CompletableFuture;
  * they have megabytes. Used once.
  */
 final class WaitingAttempts {
-  private final ShardRouter router;
+  private final BudgetedCalls calls;
   private final FindTransactionsResponse page;
   private final FindTransactionsResponse.Builder result = FindTransactionsResponse.newBuilder();
   private long addedByteCount;
 
-  private WaitingAttempts(ShardRouter router, FindTransactionsResponse page) {
-    this.router = router;
+  private WaitingAttempts(BudgetedCalls calls, FindTransactionsResponse page) {
+    this.calls = calls;
     this.page = page;
   }
 
   static CompletableFuture<FindTransactionsResponse> addTransactions(
-      ShardRouter router, FindTransactionsResponse page) {
-    WaitingAttempts attempts = new WaitingAttempts(router, page);
+      BudgetedCalls calls, FindTransactionsResponse page) {
+    WaitingAttempts attempts = new WaitingAttempts(calls, page);
     return Futures.repeat(Runnable::run, attempts::completeNextEntry)
         .thenApply(_ -> attempts.buildPage());
   }
@@ -50,8 +50,11 @@ final class WaitingAttempts {
         TransactionId id = entry.getLatestAttempt().getVerdict().getTransaction();
         FindTransactionsRequest.Builder find =
             FindTransactionsRequest.newBuilder().setTransaction(id).setMaxRecordCount(1);
-        return router
-            .callOwner(id.getHomeKey(), ShardRequest.newBuilder().setFind(find))
+        return calls
+            .callOwner(
+                id.getHomeKey(),
+                ShardRequest.newBuilder().setFind(find),
+                BudgetedCalls.USUAL_RESPONSE_BYTES)
             .thenAccept(response -> addEntry(entry, response.getFind().getRecordsList()))
             .thenApply(_ -> true);
       }

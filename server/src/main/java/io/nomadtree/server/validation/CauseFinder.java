@@ -232,7 +232,7 @@ record CauseFinder(TreeFacts tree, FactHistory history, Chain chain) {
     Failure cause = searchOwnOperations(guard, operations, isPossibleCause);
     if (cause == null
         && (operations.stream().anyMatch(own -> chain.isCurrent(own) && own.isForwarded())
-            || (chain.findLastDivergent(OwnOperation::isMergeWithChildren) != null
+            || (chain.findLastMergeWithChildren(_ -> true) != null
                 && canMergeBeCause.getAsBoolean()))) {
       return searchBehindMerge(guard, expansions);
     }
@@ -252,7 +252,7 @@ record CauseFinder(TreeFacts tree, FactHistory history, Chain chain) {
           case DecodedOperation.Other _ -> true;
         };
     return observesView
-        || chain.findLastDivergent(own -> chain.isCurrent(own) && own.isMergeWithChildren()) != null
+        || chain.findLastCurrentMergeWithChildren() != null
         || facts.stream()
             .filter(fact -> fact.kind() == Fact.Kind.EXISTENCE)
             .map(Fact::node)
@@ -270,10 +270,8 @@ record CauseFinder(TreeFacts tree, FactHistory history, Chain chain) {
     Deque<NodeId> queue = new ArrayDeque<>(visited);
     while (!queue.isEmpty()) {
       NodeId ancestor = queue.removeFirst();
-      if (chain.findLastDivergent(
-              own ->
-                  own.isMergeWithChildren()
-                      && own.getOperation().listNamedNodes().contains(ancestor))
+      if (chain.findLastMergeWithChildren(
+              own -> own.getOperation().listNamedNodes().contains(ancestor))
           != null) {
         return true;
       }
@@ -456,7 +454,7 @@ record CauseFinder(TreeFacts tree, FactHistory history, Chain chain) {
             last -> !chain.isCurrent(last) && (last.hasFailed() || last.isMergeWithChildren()));
     if (own == null) {
       // A mispredicted value changes no position unless a merge has read it.
-      boolean hasMerge = chain.findLastDivergent(OwnOperation::isMergeWithChildren) != null;
+      boolean hasMerge = chain.findLastMergeWithChildren(_ -> true) != null;
       own =
           chain.findLastDivergent(
               last -> !chain.isCurrent(last) && (hasMerge || last.isForwarded()));

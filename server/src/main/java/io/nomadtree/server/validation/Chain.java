@@ -1,32 +1,32 @@
 package io.nomadtree.server.validation;
 
+import com.google.protobuf.ByteString;
 import io.nomadtree.core.Claims;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Placeholders;
 import io.nomadtree.core.Resolutions;
 import io.nomadtree.core.codec.DecodedOperation;
 import io.nomadtree.core.codec.DecodedTransaction;
-import io.nomadtree.core.codec.TransactionReader;
 import io.nomadtree.protocol.OperationKind;
 import io.nomadtree.protocol.Redirect;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.protocol.Verdict;
 import io.nomadtree.protocol.VerdictStatus;
-import io.nomadtree.server.proto.StoredTransaction;
 import io.nomadtree.server.shard.Epochs;
-import io.nomadtree.server.shard.TransactionStore;
 import io.nomadtree.server.tree.Writer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.SequencedCollection;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -38,22 +38,17 @@ import org.jspecify.annotations.Nullable;
  * foreign. The chain ends before a predecessor that another subject has claimed without its store
  * secret.
  *
- * <p>Stored predecessors are loaded, and operations indexed, only when a guard asks for them.
+ * <p>Stored predecessors are loaded only when a guard asks for them, and then as summaries. Their
+ * operations are read for the facts that a guard asks for, a few transactions at a time.
  */
 public final class Chain {
-
-  /** The decided transactions of the chain's store. */
-  public interface Store {
-    /** Returns null if the transaction has no verdict. */
-    @Nullable StoredTransaction loadTransaction(long nonce);
-  }
 
   /** One transaction of the chain. */
   public static final class Link {
     /** The transaction without its operations. */
     public final Transaction envelope;
 
-    /** Empty if they are pruned. */
+    /** Empty for a stored predecessor. */
     public final List<DecodedOperation> operations;
 
     /** In the current epoch. */
@@ -83,6 +78,7 @@ public final class Chain {
     private final String uploader;
     private final String author;
     private @Nullable Boolean hasEnding;
+    private @Nullable PredecessorSummary summary;
 
     private Link(
         DecodedTransaction transaction,
@@ -99,6 +95,36 @@ public final class Chain {
       this.timestamp = timestamp;
       this.uploader = uploader;
       this.author = author;
+    }
+
+    /** Returns a link without operations that has the outcomes of {@code verdict}. */
+    static Link createStored(
+        Transaction envelope,
+        Verdict verdict,
+        String uploader,
+        String author,
+        long base,
+        int position) {
+      var transaction =
+          new DecodedTransaction(
+              envelope, ByteString.EMPTY, List.of(), Collections.emptySortedMap());
+      Link link = new Link(transaction, base, position, verdict.getTimestamp(), uploader, author);
+      link.fallbackIndexes.addAll(verdict.getFallbackIndexesList());
+      link.alteredIndexes.addAll(verdict.getSupersededIndexesList());
+      link.alteredIndexes.addAll(verdict.getRecomputedIndexesList());
+      for (Redirect redirect : verdict.getRedirectsList()) {
+        link.addRedirect(
+            redirect.getOperationIndex(),
+            NodeId.of(redirect.getFrom()),
+            NodeId.of(redirect.getTo()));
+      }
+      link.failure = verdict.getStatus() == VerdictStatus.COMMITTED ? null : verdict;
+      return link;
+    }
+
+    /** Only a stored predecessor has one. */
+    PredecessorSummary getSummary() {
+      return Objects.requireNonNull(summary);
     }
 
     /** Returns whether the token subject or the store secret shows that one store made both. */
@@ -141,14 +167,13 @@ public final class Chain {
       return new Writer(id.getHomeKey(), id.getNonce(), timestamp, index, kind, author);
     }
 
-    /** A malformed operation of an invalid transaction was in nobody's view. */
-    boolean isWellFormed(int index) {
-      return failure == null || !transaction.defects().containsKey(index);
+    private int getOperationCount() {
+      return summary != null ? summary.operationCount : operations.size();
     }
 
     private boolean hasEnding() {
       if (hasEnding == null) {
-        hasEnding = transaction.hasEnding();
+        hasEnding = summary != null ? summary.hasEnding : transaction.hasEnding();
       }
       return hasEnding;
     }
@@ -166,7 +191,7 @@ public final class Chain {
 
   private static final long UNKNOWN = -1;
 
-  private final Store store;
+  private final PredecessorLoader loader;
   private final Epochs epochs;
   private final Deque<Link> links = new ArrayDeque<>();
   private final Deque<Link> failedLinks = new ArrayDeque<>(0);
@@ -175,17 +200,25 @@ public final class Chain {
   /** Newest first. */
   private final List<Link> storedLinks = new ArrayList<>(0);
 
+  /** Those of {@link #storedLinks} with an operation that failed or is unpredicted. */
+  private final List<Link> divergentStoredLinks = new ArrayList<>(0);
+
+  /** Those of {@link #storedLinks} with a {@code mergeWithChildren}. */
+  private final List<Link> mergingStoredLinks = new ArrayList<>(0);
+
   private final Map<Long, Link> linksByNonce = new HashMap<>();
-  private final Map<Long, Attempts.Attempt> storedAttemptsByNonce = new HashMap<>();
+  private final Map<Long, PredecessorSummary> summariesByNonce = new HashMap<>();
 
-  private final OperationIndex allOperations = new OperationIndex(this, _ -> true);
+  private final OperationIndex allOperations = new OperationIndex(this, _ -> true, _ -> true);
 
-  /** The operations that failed or can be mispredicted. A guard that passes scans no others. */
-  private final OperationIndex misleadingOperations = new OperationIndex(this, Chain::isMisleading);
+  /** A guard that passes scans no others. */
+  private final OperationIndex misleadingOperations =
+      new OperationIndex(
+          this, OwnOperation::isMisleading, summary -> summary.hasMisleadingOperation);
 
-  /** The operations that failed or are unpredicted. */
+  /** Only for the chunk. */
   private final OperationIndex divergentOperations =
-      new OperationIndex(this, own -> isMisleading(own) || own.isMergeWithChildren());
+      new OperationIndex(this, OwnOperation::isDivergent, _ -> false);
 
   private long lastPrunedTimestamp;
   private boolean isComplete;
@@ -199,8 +232,8 @@ public final class Chain {
   private boolean hasLostView;
   private long effectiveBase;
 
-  public Chain(Store store, Epochs epochs) {
-    this.store = store;
+  public Chain(PredecessorLoader loader, Epochs epochs) {
+    this.loader = loader;
     this.epochs = epochs;
   }
 
@@ -373,11 +406,11 @@ public final class Chain {
         break;
       }
       if (link.failure == null && link.base < getBase() && hidesDownload(link)) {
-        int index = link.operations.size() - 1;
-        while (!link.operations.get(index).isEnding()) {
+        int index = link.getOperationCount() - 1;
+        while (!loadOperation(link, index).getOperation().isEnding()) {
           index--;
         }
-        return new OwnOperation(link, index);
+        return loadOperation(link, index);
       }
     }
     return null;
@@ -447,15 +480,8 @@ public final class Chain {
       return new Attempts.Attempt(
           link.envelope, link.timestamp, epochs.getCurrent(), link.claimedCommit);
     }
-    StoredTransaction stored =
-        storedAttemptsByNonce.containsKey(nonce) ? null : store.loadTransaction(nonce);
-    if (stored != null) {
-      Transaction transaction = TransactionStore.parseTransaction(stored);
-      storedAttemptsByNonce.put(
-          nonce,
-          new Attempts.Attempt(TransactionStore.copyEnvelope(transaction), stored.getVerdict()));
-    }
-    return storedAttemptsByNonce.get(nonce);
+    PredecessorSummary summary = loadSummary(nonce);
+    return summary == null ? null : new Attempts.Attempt(summary.envelope, summary.verdict);
   }
 
   private @Nullable Verdict findCreatorFailure(NodeId node) {
@@ -463,10 +489,8 @@ public final class Chain {
     if (link != null) {
       return link.failure;
     }
-    StoredTransaction stored = store.loadTransaction(node.group());
-    return stored != null && stored.getVerdict().getStatus() != VerdictStatus.COMMITTED
-        ? stored.getVerdict()
-        : null;
+    PredecessorSummary summary = loader.hasFailed(node.group()) ? loadSummary(node.group()) : null;
+    return summary == null ? null : summary.verdict;
   }
 
   /** Returns whether a pending predecessor was decided before this chunk. It loads nothing. */
@@ -532,10 +556,30 @@ public final class Chain {
   /** Returns the operation of {@code writer} if it is in the chain, or else null. */
   @Nullable OwnOperation findOperation(Writer writer) {
     Link link = findLink(writer);
-    if (link != null && link.operations.isEmpty()) {
+    if (link != null && link.getOperationCount() == 0) {
       throw Failure.createHistoryPruned();
     }
-    return link == null ? null : new OwnOperation(link, writer.operationIndex());
+    return link == null ? null : loadOperation(link, writer.operationIndex());
+  }
+
+  /** Returns null if the operations of {@code link} are pruned. */
+  public @Nullable DecodedOperation findOperation(Link link, int index) {
+    return link.getOperationCount() == 0 ? null : loadOperation(link, index).getOperation();
+  }
+
+  private OwnOperation loadOperation(Link link, int index) {
+    return link.position >= 0
+        ? OwnOperation.create(link, link.transaction, index)
+        : loadOperations(link).getAll().get(index);
+  }
+
+  /** {@code link} is a stored predecessor. */
+  PredecessorOperations loadOperations(Link link) {
+    return loader.loadOperations(link, link.getOperationCount());
+  }
+
+  void reserveRetainedOperation() {
+    loader.reserveRetainedOperation();
   }
 
   /** Returns the last operation of a failed pending predecessor that named {@code fact}. */
@@ -564,9 +608,11 @@ public final class Chain {
   boolean hasMisleadingOperation() {
     requireOperationsAfter(getEffectiveBase());
     return findLast(
-            misleadingOperations.getAll(),
-            own -> isInView(own) && (own.hasFailed() || isMispredicted(own)))
-        != null;
+                misleadingOperations.getChunkOperations(),
+                own -> isInView(own) && (own.hasFailed() || isMispredicted(own)))
+            != null
+        || divergentStoredLinks.stream()
+            .anyMatch(link -> isInView(link) && link.getSummary().hasMisleadingOperation);
   }
 
   private static @Nullable OwnOperation findLastCommitted(
@@ -582,7 +628,10 @@ public final class Chain {
     return null;
   }
 
-  /** Returns the operations that named {@code fact} and that the view had on top of its base. */
+  /**
+   * Returns the operations that named {@code fact} and that the view had on top of its base. Of
+   * stored ones with equal {@link OwnOperation.Traits}, it has only the newest.
+   */
   List<OwnOperation> listOperationsInView(Fact fact) {
     requireOperationsAfter(getEffectiveBase());
     return allOperations.getByFact(fact).stream().filter(this::isInView).toList();
@@ -592,8 +641,28 @@ public final class Chain {
    * Returns the last operation in the view that failed or is unpredicted, and meets a condition.
    */
   @Nullable OwnOperation findLastDivergent(Predicate<OwnOperation> condition) {
+    return findLastDivergent(divergentStoredLinks, condition);
+  }
+
+  /** Returns the last {@code mergeWithChildren} in the view that meets a condition. */
+  @Nullable OwnOperation findLastMergeWithChildren(Predicate<OwnOperation> condition) {
+    return findLastDivergent(
+        mergingStoredLinks, own -> own.isMergeWithChildren() && condition.test(own));
+  }
+
+  /** Searches the chunk, and then {@code candidates}, which grows as predecessors are loaded. */
+  private @Nullable OwnOperation findLastDivergent(
+      List<Link> candidates, Predicate<OwnOperation> condition) {
     requireOperationsAfter(getEffectiveBase());
-    return findLast(divergentOperations.getAll(), own -> isInView(own) && condition.test(own));
+    OwnOperation found =
+        findLast(
+            divergentOperations.getChunkOperations(), own -> isInView(own) && condition.test(own));
+    for (int i = 0; found == null && i < candidates.size(); i++) {
+      if (isInView(candidates.get(i))) {
+        found = findLast(loadOperations(candidates.get(i)).listDivergent(), condition);
+      }
+    }
+    return found;
   }
 
   /**
@@ -602,10 +671,16 @@ public final class Chain {
    */
   @Nullable OwnOperation findLastExpansion() {
     if (!isReplayed()) {
-      return findLastDivergent(OwnOperation::isMergeWithChildren);
+      return findLastMergeWithChildren(_ -> true);
     }
+    return findLastCurrentMergeWithChildren();
+  }
+
+  /** Returns the last {@code mergeWithChildren} before the current operation in its transaction. */
+  @Nullable OwnOperation findLastCurrentMergeWithChildren() {
     return findLast(
-        divergentOperations.getAll(), own -> isCurrent(own) && own.isMergeWithChildren());
+        divergentOperations.getChunkOperations(),
+        own -> isCurrent(own) && own.isMergeWithChildren());
   }
 
   /** Returns whether {@code own} is an earlier operation of the current transaction. */
@@ -619,7 +694,11 @@ public final class Chain {
   }
 
   private boolean isInView(OwnOperation own) {
-    return own.hasFailed() ? isFailedInView(own) : own.link().timestamp > getEffectiveBase();
+    return isInView(own.link());
+  }
+
+  private boolean isInView(Link link) {
+    return link.failure != null ? isPending(link) : link.timestamp > getEffectiveBase();
   }
 
   private boolean isFailedInView(OwnOperation own) {
@@ -637,9 +716,8 @@ public final class Chain {
   }
 
   private static @Nullable OwnOperation findLast(
-      Deque<OwnOperation> operations, Predicate<OwnOperation> condition) {
-    for (Iterator<OwnOperation> older = operations.descendingIterator(); older.hasNext(); ) {
-      OwnOperation own = older.next();
+      SequencedCollection<OwnOperation> operations, Predicate<OwnOperation> condition) {
+    for (OwnOperation own : operations.reversed()) {
       if (condition.test(own)) {
         return own;
       }
@@ -671,61 +749,50 @@ public final class Chain {
       }
       if (link.failure != null) {
         failedLinks.addFirst(link);
-      } else if (link.operations.isEmpty()) {
+      } else if (link.getOperationCount() == 0) {
         lastPrunedTimestamp = Math.max(lastPrunedTimestamp, link.timestamp);
       }
       links.addFirst(link);
       linksByNonce.put(link.envelope.getId().getNonce(), link);
       storedLinks.add(link);
+      if (link.getSummary().hasMergeWithChildren) {
+        mergingStoredLinks.add(link);
+      }
+      if (link.getSummary().hasMergeWithChildren || link.getSummary().hasMisleadingOperation) {
+        divergentStoredLinks.add(link);
+      }
     }
   }
 
   private @Nullable Link loadPredecessor(Link successor) {
     long nonce = successor.envelope.getPredecessorNonce();
-    StoredTransaction stored = nonce == 0 ? null : store.loadTransaction(nonce);
-    if (stored == null) {
+    PredecessorSummary summary = nonce == 0 ? null : loadSummary(nonce);
+    if (summary == null) {
       if (nonce != 0 && !epochs.isRestored()) {
         throw new IllegalStateException("predecessor " + nonce + " has no verdict");
       }
       return null;
     }
-    Verdict verdict = stored.getVerdict();
-    DecodedTransaction transaction = readWithoutValues(stored);
     Link link =
-        new Link(
-            transaction,
-            epochs.getBase(transaction.envelope()),
-            successor.position - 1,
-            verdict.getTimestamp(),
-            stored.getAuthor(),
-            stored.getFirstAuthor().isEmpty() ? stored.getAuthor() : stored.getFirstAuthor());
+        Link.createStored(
+            summary.envelope,
+            summary.verdict,
+            summary.uploader,
+            summary.author,
+            epochs.getBase(summary.envelope),
+            successor.position - 1);
+    link.summary = summary;
     // A store without a secret cannot be told from an impostor, and must survive a new login.
     if (link.envelope.getStoreSecret() != 0 && !link.isFromSameStore(successor)) {
       return null;
     }
-    if (stored.getHasEnding()) {
-      link.hasEnding = true;
-    }
-    link.fallbackIndexes.addAll(verdict.getFallbackIndexesList());
-    link.alteredIndexes.addAll(verdict.getSupersededIndexesList());
-    link.alteredIndexes.addAll(verdict.getRecomputedIndexesList());
-    for (Redirect redirect : verdict.getRedirectsList()) {
-      link.addRedirect(
-          redirect.getOperationIndex(), NodeId.of(redirect.getFrom()), NodeId.of(redirect.getTo()));
-    }
-    link.failure = verdict.getStatus() == VerdictStatus.COMMITTED ? null : verdict;
-    if (lastUnrepeatedLink == null && isUnrepeated(verdict)) {
+    if (lastUnrepeatedLink == null && isUnrepeated(summary.verdict)) {
       lastUnrepeatedLink = link;
     }
     return link;
   }
 
-  /** The predecessors can be a whole outbox, and no guard reads their values. */
-  private static DecodedTransaction readWithoutValues(StoredTransaction stored) {
-    return new TransactionReader().read(stored.getTransaction()).withoutValues();
-  }
-
-  private static boolean isMisleading(OwnOperation own) {
-    return own.hasFailed() || own.isForwarded() || own.hasUnexpectedOutcome(/* isCurrent= */ false);
+  private @Nullable PredecessorSummary loadSummary(long nonce) {
+    return summariesByNonce.computeIfAbsent(nonce, loader::loadSummary);
   }
 }

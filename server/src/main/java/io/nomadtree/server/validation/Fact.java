@@ -63,6 +63,17 @@ record Fact(Kind kind, NodeId node, String field, @Nullable NodeId child) {
     return facts;
   }
 
+  /** Is the same in every process, and for the existence, parent and name of one node. */
+  int computeHash() {
+    int kindHash =
+        switch (kind) {
+          case EXISTENCE, PARENT, NAME -> 0;
+          case EDGE, CHILDREN -> 1;
+          case FIELD -> 2 + field.hashCode();
+        };
+    return node.hashCode() ^ (kindHash * 0x9e3779b9);
+  }
+
   Cell toCell() {
     return new Cell(node, field);
   }

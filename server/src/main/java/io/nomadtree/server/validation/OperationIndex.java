@@ -1,59 +1,65 @@
 package io.nomadtree.server.validation;
 
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.BiConsumer;
+import java.util.Set;
 import java.util.function.Predicate;
 
 /**
  * The operations of a {@link Chain} that meet a condition, in order and by the facts that they
- * named. It holds the loaded predecessors, and the current transaction before its current
+ * named. It covers the loaded predecessors, and the current transaction before its current
  * operation. It does no work until it is asked, so an index of rare operations costs one test of
  * the condition for each of the others.
+ *
+ * <p>Of the stored predecessors it holds only operations on the facts that it was asked for, and of
+ * those only the newest one with each {@link OwnOperation.Traits}.
  */
 final class OperationIndex {
+
+  /** How far the stored predecessors have been searched for one fact. */
+  private static final class Search {
+    final Set<OwnOperation.Traits> foundTraits = new HashSet<>();
+    int searchedLinkCount;
+  }
+
   private final Chain chain;
   private final Predicate<OwnOperation> condition;
-  private final Deque<OwnOperation> operations = new ArrayDeque<>(0);
+  private final PredecessorIndex predecessors;
+  private final Deque<OwnOperation> chunkOperations = new ArrayDeque<>(0);
   private final Map<Fact, Deque<OwnOperation>> operationsByFact = new HashMap<>();
-
-  /**
-   * The failed stored links whose facts on the nodes of their own nonce are not indexed yet. Those
-   * are three for each insert, and few transactions ask for any.
-   */
-  private final Map<Long, Chain.Link> deferredLinksByNonce = new HashMap<>();
-
-  /** The position of the oldest indexed link. */
-  private int firstPosition;
+  private final Map<Fact, Search> searchesByFact = new HashMap<>();
 
   /** The position of the link, and the index in it, of the next operation to append. */
   private int nextPosition;
 
   private int nextIndex;
 
-  /** {@code condition} may change for an operation only when its transaction fails. */
-  OperationIndex(Chain chain, Predicate<OwnOperation> condition) {
+  /**
+   * {@code condition} may change for an operation only when its transaction fails. {@code
+   * summaryCondition} must hold for each predecessor with such an operation.
+   */
+  OperationIndex(
+      Chain chain,
+      Predicate<OwnOperation> condition,
+      Predicate<PredecessorSummary> summaryCondition) {
     this.chain = chain;
     this.condition = condition;
+    predecessors = new PredecessorIndex(chain, summaryCondition);
   }
 
-  Deque<OwnOperation> getAll() {
+  Deque<OwnOperation> getChunkOperations() {
     update();
-    return operations;
+    return chunkOperations;
   }
 
   Deque<OwnOperation> getByFact(Fact fact) {
     update();
-    Chain.Link deferred = deferredLinksByNonce.remove(fact.node().group());
-    if (deferred != null) {
-      indexDeferredFacts(deferred);
-    }
+    addStoredOperations(fact);
     Deque<OwnOperation> found = operationsByFact.get(fact);
     return found != null ? found : new ArrayDeque<>(0);
   }
@@ -61,8 +67,8 @@ final class OperationIndex {
   /** Call it before the outcomes of the current transaction's operations change. */
   void removeCurrentTransaction() {
     int position = chain.getCurrent().position;
-    while (!operations.isEmpty() && operations.getLast().link().position == position) {
-      for (Fact fact : operations.removeLast().listNamedFacts()) {
+    while (!chunkOperations.isEmpty() && chunkOperations.getLast().link().position == position) {
+      for (Fact fact : chunkOperations.removeLast().listNamedFacts()) {
         Objects.requireNonNull(operationsByFact.get(fact)).removeLast();
       }
     }
@@ -70,15 +76,6 @@ final class OperationIndex {
   }
 
   private void update() {
-    while (firstPosition > chain.getFirstPosition()) {
-      Chain.Link link = chain.getLink(--firstPosition);
-      if (link.failure != null) {
-        deferredLinksByNonce.put(link.envelope.getId().getNonce(), link);
-      }
-      for (int index = link.operations.size() - 1; index >= 0; index--) {
-        add(new OwnOperation(link, index), Deque::addFirst);
-      }
-    }
     for (; nextPosition < chain.getCurrent().position; nextPosition++, nextIndex = 0) {
       Chain.Link link = chain.getLink(nextPosition);
       appendOperations(link, link.operations.size());
@@ -88,42 +85,38 @@ final class OperationIndex {
 
   private void appendOperations(Chain.Link link, int endIndex) {
     for (; nextIndex < endIndex; nextIndex++) {
-      add(new OwnOperation(link, nextIndex), Deque::addLast);
-    }
-  }
-
-  private void add(OwnOperation own, BiConsumer<Deque<OwnOperation>, OwnOperation> inserter) {
-    if (condition.test(own)) {
-      inserter.accept(operations, own);
-      for (Fact fact : own.listNamedFacts()) {
-        if (!isDeferred(own.link(), fact)) {
-          inserter.accept(operationsByFact.computeIfAbsent(fact, _ -> new ArrayDeque<>(2)), own);
+      OwnOperation own = OwnOperation.create(link, link.transaction, nextIndex);
+      if (condition.test(own)) {
+        chunkOperations.addLast(own);
+        for (Fact fact : own.listNamedFacts()) {
+          getOrAddOperations(fact).addLast(own);
         }
       }
     }
   }
 
-  private void indexDeferredFacts(Chain.Link link) {
-    Map<Fact, List<OwnOperation>> additionsByFact = new HashMap<>();
-    for (int index = 0; index < link.operations.size(); index++) {
-      OwnOperation own = new OwnOperation(link, index);
-      for (Fact fact : own.listNamedFacts()) {
-        if (isDeferred(link, fact) && condition.test(own)) {
-          additionsByFact.computeIfAbsent(fact, _ -> new ArrayList<>(1)).add(own);
+  private void addStoredOperations(Fact fact) {
+    int linkCount = -chain.getFirstPosition();
+    Search search = linkCount == 0 ? null : searchesByFact.get(fact);
+    int skippedCount = search == null ? 0 : search.searchedLinkCount;
+    List<Chain.Link> links =
+        skippedCount == linkCount ? List.of() : predecessors.listCandidates(fact, skippedCount);
+    if (links.isEmpty()) {
+      return;
+    }
+    search = searchesByFact.computeIfAbsent(fact, _ -> new Search());
+    for (Chain.Link link : links) {
+      for (OwnOperation own : chain.loadOperations(link).listByFact(fact).reversed()) {
+        if (condition.test(own) && search.foundTraits.add(own.getTraits(fact))) {
+          chain.reserveRetainedOperation();
+          getOrAddOperations(fact).addFirst(own);
         }
       }
     }
-    additionsByFact.forEach(
-        (fact, merged) -> {
-          merged.addAll(operationsByFact.getOrDefault(fact, new ArrayDeque<>(0)));
-          merged.sort(Comparator.naturalOrder());
-          operationsByFact.put(fact, new ArrayDeque<>(merged));
-        });
+    search.searchedLinkCount = linkCount;
   }
 
-  private static boolean isDeferred(Chain.Link link, Fact fact) {
-    return link.position < 0
-        && link.failure != null
-        && fact.node().group() == link.envelope.getId().getNonce();
+  private Deque<OwnOperation> getOrAddOperations(Fact fact) {
+    return operationsByFact.computeIfAbsent(fact, _ -> new ArrayDeque<>(2));
   }
 }

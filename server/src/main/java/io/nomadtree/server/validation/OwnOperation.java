@@ -3,6 +3,7 @@ package io.nomadtree.server.validation;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Values;
 import io.nomadtree.core.codec.DecodedOperation;
+import io.nomadtree.core.codec.DecodedTransaction;
 import io.nomadtree.protocol.Operation;
 import io.nomadtree.protocol.OperationKind;
 import io.nomadtree.protocol.Value;
@@ -13,11 +14,67 @@ import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** An operation of the author's chain, with the outcome that it had. Ordered as in the queue. */
-record OwnOperation(Chain.Link link, int index) implements Comparable<OwnOperation> {
+/**
+ * An operation of the author's chain, with the outcome that it had. Ordered as in the queue.
+ *
+ * @param hasDefect whether it is malformed
+ */
+record OwnOperation(Chain.Link link, int index, DecodedOperation operation, boolean hasDefect)
+    implements Comparable<OwnOperation> {
+
+  /**
+   * All that guards and the search for a cause can tell about the operations on one fact, except
+   * their order. Of those with equal traits they use only the newest. A new test of operations that
+   * come from {@link OperationIndex#getByFact} needs its component here.
+   *
+   * @param requestedParent set only for the parent of its requested subject
+   */
+  record Traits(
+      OperationKind kind,
+      boolean hasFailed,
+      boolean isOnSubject,
+      boolean isOnRequestedSubject,
+      boolean isForwarded,
+      List<NodeId> forwardedNodes,
+      boolean isMergeWithChildren,
+      boolean hasUnexpectedOutcome,
+      boolean hasRunFallback,
+      @Nullable Value requestedParent) {}
+
+  /** {@code transaction} is that of {@code link}, with its operations. */
+  static OwnOperation create(Chain.Link link, DecodedTransaction transaction, int index) {
+    boolean hasDefect =
+        !transaction.defects().isEmpty() && transaction.defects().containsKey(index);
+    return new OwnOperation(link, index, transaction.operations().get(index), hasDefect);
+  }
 
   DecodedOperation getOperation() {
-    return link.operations.get(index);
+    return operation;
+  }
+
+  /** {@code fact} is one that it named, and it is in a stored predecessor. */
+  Traits getTraits(Fact fact) {
+    return new Traits(
+        getKind(),
+        hasFailed(),
+        getSubject().equals(fact.node()),
+        getRequestedSubject().equals(fact.node()),
+        isForwarded(),
+        isForwarded() ? listForwardedNodes() : List.of(),
+        isMergeWithChildren(),
+        hasUnexpectedOutcome(/* isCurrent= */ false),
+        hasRunFallback(),
+        fact.kind() == Fact.Kind.PARENT ? findRequestedPosition(fact) : null);
+  }
+
+  /** Returns whether it failed or can be mispredicted. */
+  boolean isMisleading() {
+    return hasFailed() || isForwarded() || hasUnexpectedOutcome(/* isCurrent= */ false);
+  }
+
+  /** Returns whether it failed or is unpredicted. */
+  boolean isDivergent() {
+    return isMisleading() || isMergeWithChildren();
   }
 
   OperationKind getKind() {
@@ -86,7 +143,8 @@ record OwnOperation(Chain.Link link, int index) implements Comparable<OwnOperati
   /** Returns the facts that it was to write, both where it aimed and where it was forwarded to. */
   Set<Fact> listNamedFacts() {
     Set<Fact> facts = new LinkedHashSet<>();
-    if (!link.isWellFormed(index)) {
+    // A malformed operation of an invalid transaction was in nobody's view.
+    if (hasDefect && hasFailed()) {
       return facts;
     }
     switch (getOperation()) {
@@ -108,10 +166,10 @@ record OwnOperation(Chain.Link link, int index) implements Comparable<OwnOperati
     return switch (getOperation()) {
       case DecodedOperation.Creation creation ->
           selectPosition(fact, creation.parent(), creation.name());
-      case DecodedOperation.Other(Operation operation) when operation.hasMove() ->
-          Values.ofLiveReference(NodeId.of(operation.getMove().getParent()));
-      case DecodedOperation.Other(Operation operation) when operation.hasRename() ->
-          Values.ofText(operation.getRename().getName());
+      case DecodedOperation.Other(Operation other) when other.hasMove() ->
+          Values.ofLiveReference(NodeId.of(other.getMove().getParent()));
+      case DecodedOperation.Other(Operation other) when other.hasRename() ->
+          Values.ofText(other.getRename().getName());
       default -> Values.ABSENT;
     };
   }

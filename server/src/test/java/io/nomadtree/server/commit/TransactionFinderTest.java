@@ -15,6 +15,7 @@ import io.nomadtree.server.proto.StoredChunk;
 import io.nomadtree.server.proto.StoredTransaction;
 import io.nomadtree.server.proto.TransactionLocation;
 import io.nomadtree.server.rpc.KeyRange;
+import io.nomadtree.server.runtime.MemoryAccount;
 import io.nomadtree.server.shard.ShardKeys;
 import io.nomadtree.server.shard.TransactionStore;
 import io.nomadtree.server.simulation.MemoryStore;
@@ -90,7 +91,10 @@ class TransactionFinderTest {
 
     assertThat(new TransactionStore(store).loadOldestAttempt(retry)).isEqualTo(firstAttempt);
     var request = FindTransactionsRequest.newBuilder().setTransaction(retry).build();
-    var record = TransactionFinder.find(store, KeyRange.ALL, request).getRecords(0);
+    var record =
+        new TransactionFinder(store, KeyRange.ALL, request, new MemoryAccount(_ -> {}))
+            .findRecords(/* includesOperations= */ true)
+            .getRecords(0);
     assertThat(record.getTransaction().getFirstAttempt()).isEqualTo(firstAttempt);
   }
 }

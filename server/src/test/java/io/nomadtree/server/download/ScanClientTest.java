@@ -12,6 +12,7 @@ import io.nomadtree.server.rpc.Futures;
 import io.nomadtree.server.rpc.LocalReplica;
 import io.nomadtree.server.rpc.ShardMap;
 import io.nomadtree.server.rpc.ShardRouter;
+import io.nomadtree.server.runtime.MemoryBudget;
 import io.nomadtree.server.simulation.Simulation;
 import io.nomadtree.server.time.ClusterTime;
 import java.util.ArrayList;
@@ -44,7 +45,8 @@ final class ScanClientTest {
                       new ClusterClock(router, process, new ClusterTime(process)),
                       new TokenSigner(new byte[32]),
                       new PageCache(1 << 20),
-                      Runnable::run);
+                      Runnable::run,
+                      new MemoryBudget("reads", 1 << 20));
               client =
                   new ScanClient(
                       services,

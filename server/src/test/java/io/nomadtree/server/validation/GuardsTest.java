@@ -27,6 +27,7 @@ import io.nomadtree.protocol.VerdictStatus;
 import io.nomadtree.server.auth.Grants;
 import io.nomadtree.server.shard.CommutingRuns;
 import io.nomadtree.server.shard.Epochs;
+import io.nomadtree.server.simulation.MemoryStore;
 import io.nomadtree.server.tree.Cell;
 import java.math.BigDecimal;
 import java.util.List;
@@ -85,7 +86,11 @@ class GuardsTest {
   /** A store whose transactions since its last download were all pending together. */
   private final class Author {
     final long homeKey;
-    final Chain chain = new Chain(_ -> null, Epochs.INITIAL);
+    final Chain chain =
+        new Chain(
+            new PredecessorLoader(
+                new MemoryStore(), 0, 0, ChainMemory.ofEvaluationBytes(0), _ -> {}),
+            Epochs.INITIAL);
     final Guards guards = new Guards(tree, tree, chain, allowAll, new CommutingRuns());
     long base = clock;
     int pendingCount;

@@ -103,9 +103,11 @@ final class SimulatedCluster {
             IntStream.rangeClosed(1, nodeCount).mapToObj(SimulatedCluster::describeNode).toList(),
             shardCount,
             3);
+    int memoryScale = simulation.getRandom().nextInt(12);
+    // Caches have 1 KiB to 2 MiB, and evaluations 4 KiB to 16 GiB.
     settings =
-        new NodeSettings(
-            retention, 1L << (10 + simulation.getRandom().nextInt(12)), isRestoreTarget);
+        new NodeSettings(retention, 1L << (10 + memoryScale), 1L << (12 + 2 * memoryScale))
+            .withRestoreTarget(isRestoreTarget);
     options = simulation.getRandom().nextBoolean() ? SMALL_LOG : ReplicationOptions.DEFAULT;
     IntStream.range(0, nodeCount).forEach(_ -> simulation.addNode(this::startProgram));
     simulation.getNodes().forEach(SimulatedNode::start);

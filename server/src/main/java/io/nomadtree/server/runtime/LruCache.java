@@ -1,4 +1,4 @@
-package io.nomadtree.server.download;
+package io.nomadtree.server.runtime;
 
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
@@ -9,35 +9,40 @@ import org.jspecify.annotations.Nullable;
  * and uses no randomness: its hits decide which messages are sent, and a simulation must replay
  * those exactly. Thread-safe.
  */
-final class LruCache<K, V> {
+public final class LruCache<K, V> {
   private record Slot<V>(V value, long byteCount) {}
 
   private final SequencedMap<K, Slot<V>> slots = new LinkedHashMap<>(16, 0.75f, true);
   private final long maxBytes;
   private long totalBytes;
 
-  LruCache(long maxBytes) {
+  public LruCache(long maxBytes) {
     this.maxBytes = maxBytes;
   }
 
-  synchronized @Nullable V get(K key) {
+  public synchronized @Nullable V get(K key) {
     Slot<V> slot = slots.get(key);
     return slot == null ? null : slot.value;
   }
 
-  synchronized void clear() {
+  public synchronized void clear() {
     slots.clear();
     totalBytes = 0;
   }
 
   /** Does nothing if {@code byteCount} exceeds the size of the cache. */
-  synchronized void put(K key, V value, long byteCount) {
+  public synchronized void put(K key, V value, long byteCount) {
     if (byteCount > maxBytes) {
       return;
     }
     Slot<V> replaced = slots.put(key, new Slot<>(value, byteCount));
     totalBytes += byteCount - (replaced == null ? 0 : replaced.byteCount);
-    while (totalBytes > maxBytes) {
+    evictFor(0);
+  }
+
+  /** Makes room for an entry of {@code byteCount} before the caller allocates it. */
+  public synchronized void evictFor(long byteCount) {
+    while (!slots.isEmpty() && totalBytes + byteCount > maxBytes) {
       totalBytes -= slots.pollFirstEntry().getValue().byteCount;
     }
   }

@@ -1,4 +1,4 @@
-package io.nomadtree.server.commit;
+package io.nomadtree.server.runtime;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -7,14 +7,14 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-class EvaluationMemoryTest {
-  private final EvaluationMemory memory = new EvaluationMemory(100L << 20);
+class MemoryBudgetTest {
+  private final MemoryBudget memory = new MemoryBudget("tasks", 100L << 20);
   private final List<Integer> startedMegabytes = new ArrayList<>();
 
   @Test
   void startsLargeEvaluationsInOrderAndDelaysNoUsualOne() {
-    EvaluationMemory.Reservation first = reserveMegabytes(60);
-    EvaluationMemory.Reservation oversized = reserveMegabytes(500);
+    MemoryBudget.Reservation first = reserveMegabytes(60);
+    MemoryBudget.Reservation oversized = reserveMegabytes(500);
     reserveMegabytes(30);
     reserveMegabytes(20);
     assertThat(startedMegabytes).containsExactly(60, 20);
@@ -27,8 +27,8 @@ class EvaluationMemoryTest {
 
   @Test
   void growsPastTheCapacityOnlyAlone() {
-    EvaluationMemory.Reservation growing = reserveMegabytes(20);
-    EvaluationMemory.Reservation other = reserveMegabytes(50);
+    MemoryBudget.Reservation growing = reserveMegabytes(20);
+    MemoryBudget.Reservation other = reserveMegabytes(50);
 
     assertThat(growing.tryGrow(50L << 20)).isTrue();
     assertThat(growing.tryGrow(51L << 20)).isFalse();
@@ -38,7 +38,7 @@ class EvaluationMemoryTest {
 
   @Test
   void closedReservationsKeepNoMemory() {
-    EvaluationMemory.Reservation running = reserveMegabytes(60);
+    MemoryBudget.Reservation running = reserveMegabytes(60);
     reserveMegabytes(70).close();
     running.close();
 
@@ -50,7 +50,7 @@ class EvaluationMemoryTest {
   @Test
   void rejectsAnUploadWhileTheQueueIsFull() {
     reserveMegabytes(3000);
-    EvaluationMemory.Reservation queued = reserveMegabytes(3000);
+    MemoryBudget.Reservation queued = reserveMegabytes(3000);
 
     assertThatThrownBy(() -> reserveMegabytes(30)).hasMessageContaining("wait for the memory");
     queued.close();
@@ -58,8 +58,8 @@ class EvaluationMemoryTest {
     assertThat(startedMegabytes).containsExactly(3000);
   }
 
-  private EvaluationMemory.Reservation reserveMegabytes(int megabytes) {
-    EvaluationMemory.Reservation reservation = memory.new Reservation(Runnable::run);
+  private MemoryBudget.Reservation reserveMegabytes(int megabytes) {
+    MemoryBudget.Reservation reservation = memory.new Reservation(Runnable::run);
     reservation.reserveMemory((long) megabytes << 20, () -> startedMegabytes.add(megabytes));
     return reservation;
   }

@@ -1,0 +1,137 @@
+package io.nomadtree.server.rpc;
+
+import io.nomadtree.server.proto.ShardRequest;
+import io.nomadtree.server.proto.ShardResponse;
+import io.nomadtree.server.runtime.MemoryAccount;
+import io.nomadtree.server.runtime.MemoryBudget;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/**
+ * The calls of one read to shards, which reserve the heap of each response before they are sent. A
+ * shard whose response would exceed that sends only its size, and is asked again once the heap is
+ * reserved. So a request must have no side effect. A response stays in the account. Thread-safe.
+ */
+public record BudgetedCalls(ShardRouter router, MemoryAccount memory) {
+  /** Most responses of unknown size are smaller, and a read of this size never waits. */
+  public static final int USUAL_RESPONSE_BYTES = 60 << 10;
+
+  private static final int MAX_FOLDED_CALL_COUNT = 8;
+
+  /** Replaces {@code response} by its size if that exceeds the limit in {@code request}. */
+  public static ShardResponse limitResponse(ShardRequest request, ShardResponse response) {
+    // RpcEndpoint rejects a size that has overflowed.
+    return response.getSerializedSize() <= request.getMaxResponseBytes()
+        ? response
+        : ShardResponse.newBuilder().setRequiredBytes(response.getSerializedSize()).build();
+  }
+
+  public CompletableFuture<ShardResponse> callOwner(
+      long placementKey, ShardRequest.Builder request, long expectedBytes) {
+    return callWithLimit(
+        limited -> router.callOwner(placementKey, limited), request, expectedBytes);
+  }
+
+  /** As {@link ShardRouter#call(ShardMap.Shard, ShardRequest.Builder)}. */
+  public CompletableFuture<ShardResponse> call(
+      ShardMap.Shard shard, ShardRequest.Builder request, long expectedBytes) {
+    return callWithLimit(limited -> router.call(shard, limited), request, expectedBytes);
+  }
+
+  /**
+   * Passes the response of each of {@code shards} to {@code consumer}, in order. It holds only a
+   * few at a time, and removes them from the account afterwards.
+   */
+  public CompletableFuture<Void> foldResponses(
+      List<ShardMap.Shard> shards,
+      ShardRequest.Builder request,
+      long expectedBytes,
+      Consumer<ShardResponse> consumer) {
+    CompletableFuture<Void> done = CompletableFuture.completedFuture(null);
+    for (int first = 0; first < shards.size(); first += MAX_FOLDED_CALL_COUNT) {
+      List<ShardMap.Shard> batch =
+          shards.subList(first, Math.min(shards.size(), first + MAX_FOLDED_CALL_COUNT));
+      done =
+          done.thenCompose(
+                  _ ->
+                      Futures.collect(
+                          batch.stream()
+                              .map(shard -> call(shard, request, expectedBytes))
+                              .toList()))
+              .thenAccept(
+                  responses -> {
+                    responses.forEach(consumer);
+                    responses.forEach(this::releaseResponse);
+                  });
+    }
+    return done;
+  }
+
+  /**
+   * Calls all of {@code shards} at once, each with its request, and completes with the responses of
+   * the first ones. Those have about {@code maxBytes} in all, and are at least one.
+   */
+  public CompletableFuture<List<ShardResponse>> callPrefix(
+      List<ShardMap.Shard> shards, List<ShardRequest.Builder> requests, long maxBytes) {
+    long shareBytes = maxBytes / 4 / shards.size() + 1;
+    List<CompletableFuture<ShardResponse>> probes = new ArrayList<>();
+    for (int i = 0; i < shards.size(); i++) {
+      ShardMap.Shard shard = shards.get(i);
+      probes.add(callOnce(limited -> router.call(shard, limited), requests.get(i), shareBytes));
+    }
+    return Futures.collect(probes)
+        .thenCompose(
+            responses -> {
+              List<CompletableFuture<ShardResponse>> prefix = new ArrayList<>();
+              long byteCount = 0;
+              for (int i = 0; i < responses.size() && byteCount < maxBytes; i++) {
+                ShardResponse response = responses.get(i);
+                byteCount += response.getRequiredBytes();
+                prefix.add(
+                    response.hasRequiredBytes()
+                        ? call(shards.get(i), requests.get(i), addSlack(response))
+                        : probes.get(i));
+              }
+              return Futures.collect(prefix);
+            });
+  }
+
+  /** Removes a response that the read no longer holds from its account. */
+  public void releaseResponse(ShardResponse response) {
+    memory.subtractBytes(MemoryBudget.estimateParsedBytes(response.getSerializedSize()));
+  }
+
+  private CompletableFuture<ShardResponse> callWithLimit(
+      Function<ShardRequest.Builder, CompletableFuture<ShardResponse>> send,
+      ShardRequest.Builder request,
+      long maxBytes) {
+    return callOnce(send, request, maxBytes)
+        .thenCompose(
+            response ->
+                response.hasRequiredBytes()
+                    ? callWithLimit(send, request, addSlack(response))
+                    : CompletableFuture.completedFuture(response));
+  }
+
+  private CompletableFuture<ShardResponse> callOnce(
+      Function<ShardRequest.Builder, CompletableFuture<ShardResponse>> send,
+      ShardRequest.Builder request,
+      long maxBytes) {
+    memory.addBytes(MemoryBudget.estimateParsedBytes(maxBytes));
+    return send.apply(request.clone().setMaxResponseBytes(maxBytes))
+        .thenApply(
+            response -> {
+              memory.subtractBytes(
+                  MemoryBudget.estimateParsedBytes(maxBytes - response.getSerializedSize()));
+              return response;
+            });
+  }
+
+  /** The next response can be a little larger, if it shows the latest state. */
+  private static long addSlack(ShardResponse response) {
+    return response.getRequiredBytes() + response.getRequiredBytes() / 16;
+  }
+}

@@ -1,0 +1,79 @@
+package io.nomadtree.server.sync;
+
+import io.nomadtree.protocol.FindTransactionsRequest;
+import io.nomadtree.protocol.FindTransactionsResponse;
+import io.nomadtree.server.commit.TransactionFinder;
+import io.nomadtree.server.inspection.PageSelection;
+import io.nomadtree.server.proto.FindDetail;
+import io.nomadtree.server.proto.ShardRequest;
+import io.nomadtree.server.proto.ShardResponse;
+import io.nomadtree.server.rpc.BudgetedCalls;
+import io.nomadtree.server.rpc.ShardMap;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * One page of a search for transactions, on the node that accepted it.
+ *
+ * @param request has a positive {@code max_record_count}
+ */
+record TransactionSearch(BudgetedCalls calls, FindTransactionsRequest request) {
+
+  CompletableFuture<FindTransactionsResponse> findPage() {
+    return (request.hasTransaction() ? findById() : calls.router().route(this::findOnAllShards))
+        .thenCompose(page -> WaitingAttempts.addTransactions(calls, page))
+        .thenCompose(page -> RetryResolutions.addResolutions(calls.router(), page));
+  }
+
+  private CompletableFuture<FindTransactionsResponse> findById() {
+    return calls
+        .callOwner(
+            request.getTransaction().getHomeKey(),
+            ShardRequest.newBuilder().setFind(request),
+            BudgetedCalls.USUAL_RESPONSE_BYTES)
+        .thenApply(ShardResponse::getFind);
+  }
+
+  private CompletableFuture<FindTransactionsResponse> findOnAllShards(ShardMap map) {
+    int keyCount = PageSelection.limitKeyCount(request.getMaxRecordCount(), map);
+    ShardRequest.Builder listing =
+        ShardRequest.newBuilder()
+            .setFind(request.toBuilder().setMaxRecordCount(keyCount))
+            .setFindDetail(FindDetail.KEYS);
+    return PageSelection.listKeys(calls, map, listing, keyCount)
+        .thenCompose(
+            responses ->
+                loadPage(
+                    map,
+                    new PageSelection(
+                        responses.stream().map(ShardResponse::getTransactionKeys).toList(),
+                        request.getNewestFirst(),
+                        request.getMaxRecordCount(),
+                        TransactionFinder.MAX_PAGE_BYTES)));
+  }
+
+  private CompletableFuture<FindTransactionsResponse> loadPage(
+      ShardMap map, PageSelection selection) {
+    FindTransactionsRequest.Builder find = request.toBuilder();
+    if (request.getNewestFirst()) {
+      find.setAfterTimestamp(selection.getLastTimestamp() - 1);
+    } else {
+      find.setBeforeTimestamp(selection.getLastTimestamp() + 1);
+    }
+    return selection
+        .loadParts(calls, map, ShardRequest.newBuilder().setFind(find))
+        .thenCompose(
+            responses -> {
+              List<FindTransactionsResponse> parts =
+                  responses.stream().map(ShardResponse::getFind).toList();
+              FindTransactionsResponse page = TransactionFinder.merge(parts, request);
+              if (!selection.hasMore()) {
+                return CompletableFuture.completedFuture(page);
+              }
+              // The selected entries of the inbox can have been resolved since they were listed.
+              return page.getRecordsCount() == 0
+                  ? findOnAllShards(map)
+                  : CompletableFuture.completedFuture(page.toBuilder().setHasMore(true).build());
+            });
+  }
+}
