@@ -3,6 +3,7 @@ package io.nomadtree.simulator.deterministic;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.nomadtree.protocol.ArchiveStatus;
 import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.protocol.Verdict;
 import io.nomadtree.server.archive.ArchiveSettings;
@@ -43,6 +44,21 @@ final class ArchiveGateScriptTest extends ArchiveTestBase {
     store.setDown(false);
     simulation.runFor(2000);
     assertThat(holdReply()).isTrue();
+  }
+
+  @Test
+  void acknowledgesNothingAsArchivedBeforeANeededBase() {
+    cluster.setArchive(_ -> ArchiveSettings.createDefault(ArchiveSettings.NO_LOCATION, null));
+    restartNodes();
+    commit(rep);
+    store.setDown(true);
+    configureGate(GatePolicy.DEFAULT);
+    store.setDown(false);
+
+    assertThat(holdReply()).isTrue();
+
+    assertThat(listStatuses()).noneMatch(ArchiveStatus::getNeedsBase);
+    assertThat(getLastManifest().getCompleteAfter()).isPositive();
   }
 
   @Test
