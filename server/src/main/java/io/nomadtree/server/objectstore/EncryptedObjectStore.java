@@ -31,6 +31,13 @@ public final class EncryptedObjectStore implements ObjectStore {
   private static final int SALT_BYTES = 32;
   private static final int HEADER_BYTES = 1 + KEY_ID_BYTES + SALT_BYTES;
   private static final int TAG_BYTES = 16;
+
+  /**
+   * The JVM uses the CPU's AES instructions only in compiled code, and compiles by the count of
+   * calls. With one call for each object, encryption stays 25 times slower (journal/archive.md).
+   */
+  private static final int SLICE_BYTES = 1024;
+
   private static final GCMParameterSpec PARAMETERS =
       new GCMParameterSpec(TAG_BYTES * Byte.SIZE, new byte[12]);
   private static final SecureRandom RANDOM = new SecureRandom();
@@ -90,8 +97,14 @@ public final class EncryptedObjectStore implements ObjectStore {
     byte[] result = Arrays.copyOf(header, HEADER_BYTES + content.size() + TAG_BYTES);
     content.copyTo(result, HEADER_BYTES);
     try {
-      createCipher(Cipher.ENCRYPT_MODE, header, name)
-          .doFinal(result, HEADER_BYTES, content.size(), result, HEADER_BYTES);
+      Cipher cipher = createCipher(Cipher.ENCRYPT_MODE, header, name);
+      int inputOffset = HEADER_BYTES;
+      int outputOffset = HEADER_BYTES;
+      int end = HEADER_BYTES + content.size();
+      for (; end - inputOffset > SLICE_BYTES; inputOffset += SLICE_BYTES) {
+        outputOffset += cipher.update(result, inputOffset, SLICE_BYTES, result, outputOffset);
+      }
+      cipher.doFinal(result, inputOffset, end - inputOffset, result, outputOffset);
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException(e);
     }
