@@ -46,5 +46,7 @@ A standalone copy of the test logged the usage and the reserve after each aborte
   The reserve grew by the same 6 blocks, so 4.5 MiB of saves still use all but one of the blocks that saves may take.
 - **Rejected:** taking the 6 blocks from the saves. After a download has filled the quota, that would have left space for about 1,000 orders instead of 1,800.
 - **Result:** the standalone copy passed 60 of 60 runs on the same three cores, with at least 6 blocks left. In Chromium, 7,018 real transactions of one `add` were saved until the quota refused one, and all verdicts were stored.
-- **Tests:** the case of 4.5 MiB has no skip. That run of real transactions replaces the case of twelve batches, which was expected to fail: its 19,200 records followed only 72 saves. The case of 3.5 MiB is deleted.
+- **A test that proved nothing:** that run of real transactions was the first regression test. It took over a minute, and also passed without the fix. So the failure of many small saves was only ever seen with records written directly to the storage.
+- **Tests:** the case of 4.5 MiB has no skip. The case of twelve batches, whose 19,200 records followed only 72 saves, now saves small records until the quota refuses
+  one, and writes two records for each. It fails without the fix, and a standalone copy passed 30 of 30 runs with 8,500 to 10,000 saves. The case of 3.5 MiB is deleted.
   Two tests that need a download got 0.8 MB more quota, as much as the reserve grew.

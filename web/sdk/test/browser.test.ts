@@ -2,7 +2,7 @@
 import { randomBytes } from "node:crypto";
 import { rm } from "node:fs/promises";
 import { join } from "node:path";
-import type { BrowserContext, Page } from "playwright-core";
+import type { BrowserContext } from "playwright-core";
 import { afterAll, beforeAll, expect, inject, onTestFinished, test } from "vitest";
 import { launchChromium, openPageWithModule } from "../../test-support/chromium.js";
 import { createTemporaryDirectory, issueToken, runCommand } from "../../test-support/cluster.js";
@@ -300,67 +300,71 @@ test("saves orders after a download or other data has filled the quota, also in 
   expect(await tab.evaluate(({ total }) => total)).toBe("201");
 });
 
-/** Opens a page whose origin has a quota of 8 MB. The other tests have used this profile's quotas. */
-async function openPageWithQuota(): Promise<Page> {
+/** Opens a storage whose quota of 8 MB is full. */
+async function openFullStorage() {
+  // The other tests have used the quotas of this profile's origins.
   const ownContext = await launchChromium(await createDirectory());
   onTestFinished(() => ownContext.close());
   const origin = await limitQuota(1, 8_000_000, ownContext);
-  return openPageWithModule(ownContext, origin, new URL("page-module.ts", import.meta.url), "sdk");
+  const module = new URL("page-module.ts", import.meta.url);
+  const page = await openPageWithModule(ownContext, origin, module, "sdk");
+  const storage = await page.evaluateHandle(() => sdk.IndexedDbStorage.open("verdicts"));
+  await page.evaluate(() => sdk.fillQuota());
+  return {
+    writeRecords: (
+      kind: "entry" | "verdict",
+      length: number,
+      byteCount: number,
+      pendingCount = 0,
+    ) =>
+      storage.evaluate(
+        (opened, write) => {
+          const createRecord = () =>
+            [
+              `${write.kind}/${crypto.randomUUID()}`,
+              crypto.getRandomValues(new Uint8Array(write.byteCount)),
+            ] as const;
+          const batch = new Map(Array.from({ length: write.length }, createRecord));
+          const options = { isSave: write.kind === "entry", pendingCount: write.pendingCount };
+          return opened.write(batch, { key: "state", value: undefined }, options);
+        },
+        { kind, length, byteCount, pendingCount },
+      ),
+    countVerdictRecords: () =>
+      storage.evaluate(async (opened) => (await opened.readRange("verdict/", "verdict0")).length),
+  };
 }
 
 test("stores large batches of verdicts after saves have used nearly all of the reserve", async () => {
-  const page = await openPageWithQuota();
+  const { writeRecords, countVerdictRecords } = await openFullStorage();
+  for (let index = 0; index < 72; index++) {
+    await writeRecords("entry", 1, 1 << 16);
+  }
 
-  const recordCount = await page.evaluate(async () => {
-    const storage = await sdk.IndexedDbStorage.open("verdicts");
-    const precondition = { key: "state", value: undefined };
-    const writeRecords = (kind: string, length: number, byteCount: number) => {
-      const createRecord = () =>
-        [
-          `${kind}/${crypto.randomUUID()}`,
-          crypto.getRandomValues(new Uint8Array(byteCount)),
-        ] as const;
-      const batch = new Map(Array.from({ length }, createRecord));
-      return storage.write(batch, precondition, { isSave: kind === "entry" });
-    };
-    await sdk.fillQuota();
-    for (let index = 0; index < 72; index++) {
-      await writeRecords("entry", 1, 1 << 16);
-    }
-    for (let index = 0; index < 3; index++) {
-      await writeRecords("verdict", 1600, 8);
-    }
-    return (await storage.readRange("verdict/", "verdict0")).length;
-  });
+  for (let index = 0; index < 3; index++) {
+    await writeRecords("verdict", 1600, 8);
+  }
 
-  expect(recordCount).toBe(4800);
+  expect(await countVerdictRecords()).toBe(4800);
 });
 
-test("stores the verdicts of as many small transactions as fit at the quota", async () => {
-  const { acme, path } = await createTree();
-  const page = await openPageWithQuota();
+test("stores the verdicts of many small saves that have used the reserve", async () => {
+  const { writeRecords, countVerdictRecords } = await openFullStorage();
+  let savedCount = 0;
+  const saveUntilFull = async () => {
+    for (; ; savedCount += 500) {
+      await writeRecords("entry", 500, 100, savedCount + 500);
+    }
+  };
+  await expect(saveUntilFull()).rejects.toThrow(/QuotaExceededError/);
+  expect(savedCount).toBeGreaterThan(5000);
 
-  const { savedCount, verdictCount } = await page.evaluate(
-    async ([options, account, subscription]) => {
-      const { device } = await sdk.openTab("small", options, account);
-      await device.subscribe([subscription]);
-      await device.sync();
-      await sdk.fillQuota();
-      const saveUntilFull = async () => {
-        for (;;) {
-          await device.transact((tx) => tx.add(account, "total", 1));
-        }
-      };
-      await saveUntilFull().catch(() => undefined);
-      const { length } = device.getPendingTransactions();
-      const { verdicts } = await device.sync({ uploadOnly: true, timeoutMillis: 200_000 });
-      return { savedCount: length, verdictCount: verdicts.length };
-    },
-    [{ urls, token: cluster.token }, acme, path] as const,
-  );
+  // Each verdict has two records.
+  for (let verdictCount = 0; verdictCount < savedCount; verdictCount += 500) {
+    await writeRecords("verdict", 1000, 8);
+  }
 
-  expect(savedCount).toBeGreaterThan(2500);
-  expect(verdictCount).toBe(savedCount);
+  expect(await countVerdictRecords()).toBe(2 * savedCount);
 });
 
 test.for(["resetCache", "a revocation"])(
