@@ -3,30 +3,36 @@ package io.nomadtree.integration.device;
 import static io.nomadtree.integration.device.ClusterTestBase.formatInsert;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
 import io.nomadtree.client.Device;
 import io.nomadtree.client.connection.Call;
 import io.nomadtree.client.connection.ClientOptions;
 import io.nomadtree.client.connection.Connection;
+import io.nomadtree.integration.commands.CommandResult;
 import io.nomadtree.protocol.SyncFrame;
 import io.nomadtree.protocol.SyncRequest;
 import io.nomadtree.server.auth.Principal;
 import io.nomadtree.server.cluster.ClusterOrigin;
+import io.nomadtree.server.cluster.JsonClient;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Consumer;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a device uploads and downloads in its first sync after a restore. */
 class RestoreContinuationTest extends RestoreTestBase {
   private static final int CATALOG_BYTES = 100_000;
 
-  @Test
-  void downloadsOnlyChangesFromACursorAtOrBelowTheCut() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void downloadsOnlyChangesFromACursorAtOrBelowTheCut(boolean isFromArchive) throws Exception {
+    hasArchive = isFromArchive;
     startCluster(createLayout(1, 3), ClusterOrigin.EMPTY);
     JsonDevice office = openDevice("office");
     byte[] catalog = new byte[CATALOG_BYTES];
@@ -41,14 +47,19 @@ class RestoreContinuationTest extends RestoreTestBase {
         JsonDevice late = openCountedDevice("late", lateTraffic)) {
       early.commit(formatAdd(1));
       late.commit(formatAdd(10));
-      office.commit("{'op':'delete','node':'/closed'}", formatInsert("/acme", "kept", "{}"));
-      Path backup = createBackup("backup");
+      JsonNode lastKept =
+          office.commit("{'op':'delete','node':'/closed'}", formatInsert("/acme", "kept", "{}"));
+      Path source = isFromArchive ? clusterDirectory.resolve("archive") : createBackup("backup");
       early.transact(formatAdd(100));
       early.execute("{'command':'sync','uploadOnly':true}");
       office.commit(formatInsert("/acme", "lost", "{}"));
       late.sync();
 
-      restoreCluster(backup, createLayout(1, 2));
+      if (isFromArchive) {
+        restoreArchive(source, lastKept.get("commitTimestamp").asText());
+      } else {
+        restoreCluster(source, createLayout(1, 2));
+      }
       earlyTraffic.reset();
       lateTraffic.reset();
       early.syncCommit();
@@ -64,6 +75,16 @@ class RestoreContinuationTest extends RestoreTestBase {
       assertThat(lateTraffic.transactionCount).isZero();
       assertThat(lateTraffic.chunkBytes).isGreaterThan(CATALOG_BYTES);
     }
+  }
+
+  private void restoreArchive(Path archive, String cut) throws Exception {
+    // Its reply waits for the archive.
+    String request = "{'idempotencyKey':'k','operations':[{'op':'insert','parent':'/'}]}";
+    new JsonClient(cluster.getEndpoint())
+        .post("/v1/transact", JsonDevice.parse(request.replace('\'', '"')));
+    replaceCluster(createLayout(1, 2));
+    CommandResult.runCommand("restore", archive, "--at", cut, "--cluster", clusterDirectory)
+        .assertSuccess();
   }
 
   private JsonDevice openCountedDevice(String subject, Connection connection) {
