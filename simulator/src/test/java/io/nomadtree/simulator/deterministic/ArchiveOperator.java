@@ -37,7 +37,9 @@ final class ArchiveOperator {
   private final Awaiter awaiter;
   private final ArchiveReader reader;
   private final List<String> warnings = new ArrayList<>();
-  private final int pageBytes;
+  private final List<BackupRequest> sentPages = new ArrayList<>();
+  private int pageBytes;
+  private boolean repeatsPages;
   private int remainingRequestCount = Integer.MAX_VALUE;
 
   ArchiveOperator(
@@ -71,6 +73,12 @@ final class ArchiveOperator {
     remainingRequestCount = requestCount;
   }
 
+  /** Gives each record of the log its own page, and repeats all pages in reverse at the end. */
+  void repeatPagesLate() {
+    pageBytes = 1;
+    repeatsPages = true;
+  }
+
   RestorePlan verifyArchive(Cut.Target target) {
     return ArchiveRestore.verifyArchive(reader, target);
   }
@@ -86,6 +94,9 @@ final class ArchiveOperator {
     try {
       RestorePlan plan = restore.planRestore(target, simulation.getRandom());
       restore.loadCut(plan, pageBytes);
+      if (repeatsPages) {
+        List.copyOf(sentPages).reversed().forEach(page -> awaiter.await(sendRequest(page)));
+      }
       remainingRequestCount = Integer.MAX_VALUE;
       return loader
           .finishRestore(plan.base().getHorizon(), plan.lostCeiling())
@@ -99,6 +110,9 @@ final class ArchiveOperator {
 
   private CompletableFuture<BackupResponse> sendRequest(BackupRequest request) {
     CompletableFuture<BackupResponse> result = new CompletableFuture<>();
+    if (request.hasRestorePage()) {
+      sentPages.add(request);
+    }
     if (remainingRequestCount-- <= 0) {
       result.completeExceptionally(new InterruptedRestoreException());
     } else {

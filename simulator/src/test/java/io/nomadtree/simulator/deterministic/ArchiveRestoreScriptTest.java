@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.protobuf.ByteString;
 import io.nomadtree.client.store.MemoryStore;
+import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Timestamps;
 import io.nomadtree.protocol.EpochOrigin;
 import io.nomadtree.protocol.ReadRequest;
@@ -15,6 +16,10 @@ import io.nomadtree.protocol.Verdict;
 import io.nomadtree.server.archive.ArchiveSettings;
 import io.nomadtree.server.auth.Principal;
 import io.nomadtree.server.inspection.TokenEndingSource;
+import io.nomadtree.server.proto.ConsumerUpdate;
+import io.nomadtree.server.proto.InspectionRequest;
+import io.nomadtree.server.proto.ShardRequest;
+import io.nomadtree.server.proto.StoredConsumer;
 import io.nomadtree.server.restore.ArchiveRestore;
 import io.nomadtree.server.restore.Cut;
 import io.nomadtree.server.restore.RestorePlan;
@@ -23,7 +28,9 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -80,12 +87,63 @@ final class ArchiveRestoreScriptTest extends ArchiveRestoreTestBase {
 
     assertThat(origin.getIsLatestCut()).isFalse();
     assertThat(target.listVerdicts()).containsExactly(kept);
+    assertThat(listRevokedSubjects(target)).containsExactly("stolen");
+  }
+
+  @Test
+  void keepsConcurrentAdditionsInAnIndexedPartition() {
+    // The source's batch numbers are then above all of the target's.
+    IntStream.range(0, 100).forEach(_ -> commit(rep));
+    rep.getDevice().transact(tx -> tx.set(NodeId.ROOT, "note", "x".repeat(600_000)));
+    fleet.drainAll();
+    List<SimulatedDevice> reps = List.of(rep, addDevice(), addDevice(), addDevice());
+    for (int round = 0; round < 20; round++) {
+      reps.forEach(device -> device.getDevice().transact(tx -> tx.add(NodeId.ROOT, "total", 1)));
+      fleet.drain(reps);
+    }
+    checker.awaitCaughtUp();
+
+    assertRestores(createTarget(), Cut.Target.LATEST);
+  }
+
+  @Test
+  void ignoresLateCopiesOfPages() {
+    updateDevice(UpdateDeviceRequest.Action.REVOKE, "found");
+    configureBases(Duration.ofSeconds(20), ArchiveSettings.DEFAULT_RETENTION);
+    long first = commit(rep).getTimestamp();
+    awaitBaseThrough(first);
+    updateConsumer(ConsumerUpdate.Action.CREATE, first);
+    long second = commit(rep).getTimestamp();
+    updateConsumer(ConsumerUpdate.Action.ADVANCE, second);
+    updateDevice(UpdateDeviceRequest.Action.REINSTATE, "found");
+    Target target = createTarget();
+    target.operator.repeatPagesLate();
+
+    assertRestores(target, Cut.Target.LATEST);
+
+    assertThat(listRevokedSubjects(target)).isEmpty();
     assertThat(
-            target
-                .reader
-                .call(node -> new TokenEndingSource(node.getReadServices().router()).readEndings(0))
-                .getRevokedSubjectsList())
-        .containsExactly("stolen");
+            callConsumers(
+                target.reader, ConsumerUpdate.newBuilder().setAction(ConsumerUpdate.Action.LIST)))
+        .map(StoredConsumer::getPosition)
+        .containsExactly(second);
+  }
+
+  @Test
+  void keepsAReplayedTailThroughARestoreBeforeTheNextBase() {
+    long cut = commitAndArchive(rep).getTimestamp();
+    TransactionId replayed = commitAndArchive(rep).getTransaction();
+    Target target = createTarget();
+    new TailOperator(target.simulation, target.cluster, target.store)
+        .restoreArchive(Cut.Target.ofTimestamp(cut), Set.of());
+    target.simulation.runFor(5000);
+    target.store.getObjects().keySet().removeIf(name -> name.contains("/bases/"));
+    Target second = new Target(target.store, simulation.getNowMillis() + 60_000);
+
+    second.restore(Cut.Target.LATEST);
+
+    assertThat(second.listVerdicts()).isEqualTo(target.listVerdicts());
+    assertThat(second.listVerdicts().getLast().getTransaction()).isEqualTo(replayed);
   }
 
   @ParameterizedTest
@@ -264,6 +322,32 @@ final class ArchiveRestoreScriptTest extends ArchiveRestoreTestBase {
         UpdateDeviceRequest.newBuilder().setAction(action).setSubject(subject).build();
     cluster.call((node, operator) -> node.updateDevice(operator, request));
     assertThat(holdReply()).isTrue();
+  }
+
+  private void updateConsumer(ConsumerUpdate.Action action, long position) {
+    StoredConsumer.Builder consumer =
+        StoredConsumer.newBuilder().setName("erp").setEpoch(1).setPosition(position);
+    callConsumers(source, ConsumerUpdate.newBuilder().setAction(action).setConsumer(consumer));
+  }
+
+  private static List<StoredConsumer> callConsumers(
+      BackupOperator operator, ConsumerUpdate.Builder update) {
+    ShardRequest.Builder request =
+        ShardRequest.newBuilder()
+            .setInspection(InspectionRequest.newBuilder().setConsumers(update));
+    return operator
+        .call(
+            node -> node.getReadServices().router().callOwner(NodeId.ROOT.placementKey(), request))
+        .getInspection()
+        .getConsumers()
+        .getConsumersList();
+  }
+
+  private static List<String> listRevokedSubjects(Target target) {
+    return target
+        .reader
+        .call(node -> new TokenEndingSource(node.getReadServices().router()).readEndings(0))
+        .getRevokedSubjectsList();
   }
 
   private static Cut.Target parseLastGoodCut(Throwable error) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.nomadtree.client.store.MemoryStore;
 import io.nomadtree.client.sync.SyncSession;
+import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.protocol.EpochOrigin;
 import io.nomadtree.protocol.FindTransactionsRequest;
 import io.nomadtree.protocol.Node;
@@ -48,6 +49,7 @@ final class ArchiveScenario {
   private final Random random;
   private final RandomTransactions transactions;
   private final RandomRepairs repairs;
+  private final RetentionPolicy history;
   private Simulation simulation;
   private SimulatedCluster cluster;
   private MemoryObjectStore store;
@@ -61,6 +63,10 @@ final class ArchiveScenario {
     random = new Random(seed);
     transactions = new RandomTransactions(random);
     repairs = new RandomRepairs(random, transactions);
+    history =
+        random.nextInt(3) > 0
+            ? RetentionPolicy.DEFAULT
+            : new RetentionPolicy(Duration.ofSeconds(1), Duration.ofDays(1));
   }
 
   static RunResult run(long seed) {
@@ -86,7 +92,7 @@ final class ArchiveScenario {
             simulation,
             random.nextBoolean() ? 1 : 3,
             1 + random.nextInt(4),
-            RetentionPolicy.DEFAULT,
+            history,
             /* isRestoreTarget= */ !archive.isEmpty(),
             process ->
                 new ArchiveSettings(
@@ -229,11 +235,22 @@ final class ArchiveScenario {
         .getBackupHorizon();
   }
 
-  private static History readHistory(BackupOperator operator, long cut) {
+  /** Returns an empty list if the short retention has passed {@code cut}. */
+  private List<Node> readTree(BackupOperator operator, long cut) {
+    try {
+      return operator.readTree(WHOLE_TREE.toBuilder().setTimestamp(cut).build());
+    } catch (NomadtreeException e) {
+      assertThat(history).as(e.getMessage()).isNotEqualTo(RetentionPolicy.DEFAULT);
+      count("prunedCuts");
+      return List.of();
+    }
+  }
+
+  private History readHistory(BackupOperator operator, long cut) {
     FindTransactionsRequest request =
         FindTransactionsRequest.newBuilder().setMaxRecordCount(10_000).build();
     return new History(
-        operator.readTree(WHOLE_TREE.toBuilder().setTimestamp(cut).build()),
+        readTree(operator, cut),
         operator.listVerdicts(cut),
         operator
             .call(node -> node.findTransactions(SimulatedCluster.OPERATOR, request))
@@ -250,7 +267,10 @@ final class ArchiveScenario {
   /** The former cluster can have undone a dismissal after the cut. */
   private static void checkHistory(History restored, History former) {
     assertThat(restored.verdicts).isEqualTo(former.verdicts);
-    assertThat(restored.tree).isEqualTo(former.tree);
+    assertThat(restored.tree).isNotEmpty();
+    if (!former.tree.isEmpty()) {
+      assertThat(restored.tree).isEqualTo(former.tree);
+    }
     assertThat(restored.resolutions).containsAll(former.resolutions);
     assertThat(restored.resolutions)
         .allMatch(
