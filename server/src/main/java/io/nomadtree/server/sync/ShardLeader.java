@@ -125,16 +125,20 @@ final class ShardLeader {
     }
     splitter = new Splitter(leadership, router, coordinator, participant, this::handle);
     new RetryLinkMigration(leadership, router, backups::awaitsRestore).start();
-    if (shared.archive.store() != null) {
-      new BaseScheduler(
-              leadership, router, shared.archive, archiver::runRound, backups::awaitsRestore)
-          .start();
-    }
     if (leadership.getShardId() == router.getShardId(NodeId.ROOT)) {
       if (!backups.awaitsRestore()) {
         LegacyTransactionIds.storeMarkerIfProven(leadership);
       }
-      new HorizonPlanner(leadership, router, shared.retention, inspection::advanceHorizon).start();
+      BaseScheduler bases =
+          new BaseScheduler(
+              leadership, router, shared.archive, archiver::runRound, backups::awaitsRestore);
+      bases.start();
+      new HorizonPlanner(
+              leadership,
+              router,
+              shared.retention,
+              horizon -> inspection.advanceHorizon(bases.limitHorizon(horizon)))
+          .start();
       new TimelineKeeper(leadership, backups::awaitsRestore).start();
     }
   }
