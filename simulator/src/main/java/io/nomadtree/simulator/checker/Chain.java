@@ -86,7 +86,7 @@ final class Chain {
     this.tree = tree;
     this.entry = entry;
     this.transaction = transaction;
-    RecoveryClassifier classifier = new RecoveryClassifier(history, entry, transaction);
+    RecoveryClassifier classifier = new RecoveryClassifier(history, tree, entry, transaction);
     cut = classifier.getCut();
     hasLostView = classifier.hasLostView();
     failedPredecessors =

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class RecoveryClassifier {
   private final HistoryIndex history;
+  private final ModelTree tree;
   private final TransactionEntry entry;
   private final Transaction transaction;
 
@@ -26,7 +27,9 @@ final class RecoveryClassifier {
 
   private final boolean hasLostView;
 
-  RecoveryClassifier(HistoryIndex history, TransactionEntry entry, Transaction transaction) {
+  RecoveryClassifier(
+      HistoryIndex history, ModelTree tree, TransactionEntry entry, Transaction transaction) {
+    this.tree = tree;
     this.history = history;
     this.entry = entry;
     this.transaction = transaction;
@@ -86,9 +89,7 @@ final class RecoveryClassifier {
       return null;
     }
     TransactionEntry waiting =
-        transaction.hasFirstAttempt()
-            ? findWaitingAttempt(history, transaction.getFirstAttempt())
-            : null;
+        retriesUnresolvedWork() ? findWaitingAttempt(history, transaction.getFirstAttempt()) : null;
     boolean claimsCommit = presented != null && presented.getTimestamp() != 0;
     if (waiting != null && (!claimsCommit || upload.isListedAsFailed())) {
       return inherit(waiting);
@@ -105,6 +106,13 @@ final class RecoveryClassifier {
       return createOwn(Claim.newBuilder().setTimestamp(timestamp).build(), transaction.getBase());
     }
     return hasLostView ? createOwn(Claim.getDefaultInstance(), transaction.getBase()) : null;
+  }
+
+  private boolean retriesUnresolvedWork() {
+    TransactionId first = transaction.getFirstAttempt();
+    return transaction.hasFirstAttempt()
+        && (entry.isServerRetry() || history.findFailedBefore(first, entry) != null)
+        && tree.findResolve(first) == null;
   }
 
   private Recovery createOwn(Claim claim, long origin) {

@@ -33,6 +33,8 @@ record ServerRetryChecker(
     TransactionId first = entry.getFirstAttempt().getId();
     if (history.isInherited(entry)
         || !isRetriedIn(verdict, verdict.getEpoch())
+        || history.listAttempts(first).stream()
+            .anyMatch(attempt -> attempt.getVerdict().getConflictingIndexesCount() > 0)
         || !entry.equals(RecoveryClassifier.findWaitingAttempt(history, first))) {
       return;
     }

@@ -90,9 +90,30 @@ final class SuccessorSearch {
             .getValues()
             .keySet()
             .forEach(field -> checkWrite(Fact.ofField(pair.destinationId(), field)));
+      } else {
+        checkChildrenOfSurvivor(tree.getNode(pair.destinationId()));
       }
     }
     expansion.moves().keySet().forEach(child -> checkWrite(Fact.of(child.getId(), Aspect.PARENT)));
+  }
+
+  /** The names below a survivor decide which children a merge combines. */
+  private void checkChildrenOfSurvivor(ModelNode survivor) {
+    for (ModelNode child : survivor.getAllChildren()) {
+      Position atCut = child.findPositionAt(recovery.cut());
+      List<PositionVersion> versions =
+          child
+              .streamVersions()
+              .takeWhile(version -> version.write().getTimestamp() > recovery.cut())
+              .toList();
+      if ((atCut != null && atCut.isLiveChildOf(survivor))
+          || versions.stream().anyMatch(version -> version.position().isLiveChildOf(survivor))) {
+        addSuccessors(
+            versions.stream()
+                .filter(version -> version.kind() != PositionVersion.Kind.CREATE)
+                .map(PositionVersion::write));
+      }
+    }
   }
 
   private void checkAllFacts(ModelNode node) {

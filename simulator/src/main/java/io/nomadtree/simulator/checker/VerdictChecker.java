@@ -141,7 +141,17 @@ record VerdictChecker(
             .formatted(
                 Verdicts.formatVerdict(entry.getVerdict()),
                 Verdicts.formatVerdict(verdict),
-                expected.getFailedGuard() == null ? "" : ", for " + expected.getFailedGuard()));
+                describeCause(expected)));
+  }
+
+  private static String describeCause(ExpectedVerdict expected) {
+    ExpectedVerdict.Option option = expected.getExpected();
+    if (option.verdict().getConflictingIndexesCount() > 0 && !option.conflictWrites().isEmpty()) {
+      Write successor = option.conflictWrites().getFirst();
+      return ", for operation %d of %s"
+          .formatted(successor.operationIndex(), successor.transaction());
+    }
+    return expected.getFailedGuard() == null ? "" : ", for " + expected.getFailedGuard();
   }
 
   /** Call it while the tree has the effects of the operations before the failed one. */

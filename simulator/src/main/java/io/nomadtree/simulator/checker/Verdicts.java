@@ -103,11 +103,6 @@ final class Verdicts {
     if (verdict.hasClaim()) {
       result.clearEffectiveBase();
     }
-    if (verdict.getStatus() == VerdictStatus.REFUSED
-        && verdict.getGuardFailure() == GuardFailure.ALREADY_RESOLVED) {
-      // Resolved work no longer waits, so its retry need not inherit anything.
-      result.clearClaim().clearStamp().clearEffectiveBase();
-    }
     if (code == ErrorCode.BASE_LOST) {
       result.clearConflict().clearFoundValue();
       if (verdict.getGuardFailure() == GuardFailure.GUARD_FAILURE_UNSPECIFIED) {

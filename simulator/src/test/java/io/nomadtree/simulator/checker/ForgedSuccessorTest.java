@@ -20,6 +20,7 @@ import static io.nomadtree.simulator.checker.Scenario.ACME_CONTACT;
 import static io.nomadtree.simulator.checker.Scenario.ACME_NOTE;
 import static io.nomadtree.simulator.checker.Scenario.ACME_ORDERS;
 import static io.nomadtree.simulator.checker.Scenario.BOLT;
+import static io.nomadtree.simulator.checker.Scenario.BOLT_CONTACT;
 import static io.nomadtree.simulator.checker.Scenario.EAST;
 import static io.nomadtree.simulator.checker.Scenario.SETUP_TIMESTAMP;
 import static io.nomadtree.simulator.checker.Scenario.TERMS;
@@ -68,6 +69,10 @@ class ForgedSuccessorTest {
         createCase("ensure, delete", ensure(ACME, "orders"), delete(ACME_ORDERS)),
         createCase("delete, removal of an absent field", delete(ACME), set(ACME_NOTE, "a", null)),
         createCase("delete, rename of a descendant", delete(ACME), rename(ACME_CONTACT, "contact")),
+        createCase(
+            "merge, rename below the survivor",
+            mergeWithChildren(TERMS, BOLT),
+            rename(BOLT_CONTACT, "buyer")),
         createCase("merge, ensure", mergeWithChildren(ACME, BOLT), ensure(ACME, "orders")),
         createCase("merge, move of a child", mergeWithChildren(ACME, BOLT), move(ACME_NOTE, ACME)));
   }

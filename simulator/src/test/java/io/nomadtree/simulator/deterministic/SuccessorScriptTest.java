@@ -225,6 +225,20 @@ class SuccessorScriptTest extends ScriptedTestBase {
   }
 
   @Test
+  void mergeDoesNotCopyAChildWhoseNamesakeWasDeletedLater() {
+    shareEnsured(acme, "orders");
+    share(tx -> account = tx.insert(bolt, "orders", Map.of()));
+    BackupOperator.Backup backup = createBackup();
+    TransactionId merge = commit(rep, tx -> tx.mergeWithChildren(acme, bolt));
+    sync(office);
+    TransactionId delete = commit(office, tx -> tx.delete(account));
+
+    restoreAndSyncInOrder(backup, office, rep);
+
+    assertWaitsFor(merge, delete);
+  }
+
+  @Test
   void additionToAReopenedNodeDoesNotFollowItsFormerMerge() {
     NodeId orders = shareEnsured(acme, "orders");
     share(tx -> tx.merge(orders, bolt));
