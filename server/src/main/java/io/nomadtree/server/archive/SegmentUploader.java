@@ -8,6 +8,8 @@ import io.nomadtree.server.proto.ArchiveState;
 import io.nomadtree.server.proto.ArchiveUpdate;
 import io.nomadtree.server.proto.ShardEntry;
 import io.nomadtree.server.rpc.Futures;
+import io.nomadtree.server.runtime.MemoryAccount;
+import io.nomadtree.server.runtime.MemoryBudget;
 import io.nomadtree.server.shard.ArchiveQueue;
 import io.nomadtree.server.shard.Leadership;
 import io.nomadtree.server.storage.Messages;
@@ -25,13 +27,17 @@ import org.jspecify.annotations.Nullable;
 final class SegmentUploader {
   private static final int MAX_SEGMENT_BYTES = 8 << 20;
 
-  private record Upload(List<byte[]> entries, boolean isCreated) {}
+  /** The entries, their compressed segment, and its encrypted copy. */
+  private static final int HEAP_BYTES_PER_ENTRY_BYTE = 3;
+
+  private record Upload(int entryCount, long byteCount, boolean isCreated) {}
 
   private final Leadership leadership;
   private final ArchiveQueue queue;
   private final ObjectStore store;
   private final String location;
   private final Executor bulkPool;
+  private final MemoryBudget budget;
 
   /** The end of the last segment. The state follows once the truncation is applied. */
   private long uploadedPosition;
@@ -43,7 +49,8 @@ final class SegmentUploader {
   private long requestedPosition;
   private @Nullable CompletableFuture<Void> runningStep;
 
-  SegmentUploader(Leadership leadership, ObjectStore store, String location) {
+  SegmentUploader(Leadership leadership, ObjectStore store, String location, MemoryBudget budget) {
+    this.budget = budget;
     this.leadership = leadership;
     this.store = store;
     this.location = location;
@@ -157,7 +164,7 @@ final class SegmentUploader {
         segment.getEntriesList().stream().map(ArchiveEntry::getTimestamp).toList())) {
       return reportStaleCopy();
     }
-    truncateQueue(position, entries);
+    truncateQueue(position, entries.size(), countBytes(entries));
     return CompletableFuture.completedFuture(null);
   }
 
@@ -177,17 +184,20 @@ final class SegmentUploader {
   private CompletableFuture<Void> uploadSegment() {
     long position = getUploadedPosition();
     long endPosition = requestedPosition;
+    long expectedBytes = Math.min(queue.getState().getQueuedBytes(), MAX_SEGMENT_BYTES);
     ArchiveSegment identity =
         ArchiveSegment.newBuilder()
             .setEpoch(getEpoch())
             .setShardId(leadership.getShardId())
             .setFirstPosition(position)
             .build();
-    return Futures.composeOn(bulkPool, () -> createSegment(identity, endPosition))
+    return budget
+        .runRestartable(
+            bulkPool, memory -> createSegment(identity, endPosition, expectedBytes, memory))
         .thenAcceptAsync(
             upload -> {
               if (upload.isCreated) {
-                truncateQueue(position, upload.entries);
+                truncateQueue(position, upload.entryCount, upload.byteCount);
               } else {
                 isConnected = false;
               }
@@ -195,26 +205,36 @@ final class SegmentUploader {
             leadership);
   }
 
-  private CompletableFuture<Upload> createSegment(ArchiveSegment identity, long endPosition) {
+  private CompletableFuture<Upload> createSegment(
+      ArchiveSegment identity, long endPosition, long expectedBytes, MemoryAccount memory) {
+    memory.addBytes(HEAP_BYTES_PER_ENTRY_BYTE * expectedBytes);
     List<byte[]> entries =
         queue.readEntries(identity.getFirstPosition(), endPosition, MAX_SEGMENT_BYTES);
     if (entries.isEmpty()) {
       throw Futures.createUnavailable("the archive queue was dropped during an upload");
     }
+    int entryCount = entries.size();
+    long byteCount = countBytes(entries);
+    // The last entry can pass the limit.
+    memory.addBytes(HEAP_BYTES_PER_ENTRY_BYTE * (byteCount - expectedBytes));
     return store
         .putObjectIfAbsent(
             ArchiveFormat.getName(identity), ArchiveFormat.encodeSegment(identity, entries))
-        .thenApply(isCreated -> new Upload(entries, isCreated));
+        .thenApply(isCreated -> new Upload(entryCount, byteCount, isCreated));
   }
 
-  private void truncateQueue(long position, List<byte[]> entries) {
-    uploadedPosition = position + entries.size();
+  private static long countBytes(List<byte[]> entries) {
+    return entries.stream().mapToLong(entry -> entry.length).sum();
+  }
+
+  private void truncateQueue(long position, int entryCount, long byteCount) {
+    uploadedPosition = position + entryCount;
     ArchiveUpdate.Builder update = ArchiveUpdate.newBuilder();
     update
         .getTruncationBuilder()
         .setQueuedPosition(position)
         .setEndPosition(uploadedPosition)
-        .setByteCount(entries.stream().mapToLong(entry -> entry.length).sum());
+        .setByteCount(byteCount);
     var _ = appendUpdate(update);
   }
 

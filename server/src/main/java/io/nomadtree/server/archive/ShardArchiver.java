@@ -16,6 +16,7 @@ import io.nomadtree.server.proto.ShardEntry;
 import io.nomadtree.server.proto.ShardRequest;
 import io.nomadtree.server.rpc.Futures;
 import io.nomadtree.server.rpc.ShardRouter;
+import io.nomadtree.server.runtime.MemoryBudget;
 import io.nomadtree.server.shard.ArchiveQueue;
 import io.nomadtree.server.shard.Leadership;
 import io.nomadtree.server.shard.ReadGate;
@@ -65,6 +66,7 @@ public final class ShardArchiver {
       Coordinator coordinator,
       ShardRouter router,
       ArchiveSettings settings,
+      MemoryBudget uploadMemory,
       BooleanSupplier awaitsRestore) {
     this.leadership = leadership;
     this.gate = gate;
@@ -77,7 +79,10 @@ public final class ShardArchiver {
     stopper = new ClusterStopper(leadership, router, settings.location());
     requester = new RoundRequester(leadership, router);
     ObjectStore store = settings.store();
-    uploader = store == null ? null : new SegmentUploader(leadership, store, settings.location());
+    uploader =
+        store == null
+            ? null
+            : new SegmentUploader(leadership, store, settings.location(), uploadMemory);
     rounds =
         store == null || leadership.getRange().firstKey() != 0
             ? null

@@ -36,6 +36,9 @@ public final class BaseScheduler {
   /** With {@link #POLL_MILLIS} between them, they outlast the restart of a shard's majority. */
   private static final int MAX_REQUEST_ATTEMPTS = 120;
 
+  /** In progress at a time, on average. A leader holds a page until the store has it. */
+  private static final int PAGES_PER_NODE = 4;
+
   private final Leadership leadership;
   private final ShardRouter router;
   private final ArchiveSettings settings;
@@ -120,13 +123,22 @@ public final class BaseScheduler {
 
   private CompletableFuture<?> takeBase(ArchiveManifest start) {
     String directory = BaseBackups.getDirectory(start);
+    long nodeCount =
+        router.getShardMap().shards().stream()
+            .flatMap(shard -> shard.nodeIds().stream())
+            .distinct()
+            .count();
+    var limiter = new RequestLimiter(leadership, PAGES_PER_NODE * (int) nodeCount);
     BackupClient client =
         new BackupClient(
             request ->
                 retryStep(
                     () ->
-                        BackupService.callOwner(
-                            router, request.toBuilder().setBaseDirectory(directory).build())));
+                        limiter.runRequest(
+                            () ->
+                                BackupService.callOwner(
+                                    router,
+                                    request.toBuilder().setBaseDirectory(directory).build()))));
     Queue<Long> pageIds = new ConcurrentLinkedQueue<>();
     return new BackupWriter(
             client,

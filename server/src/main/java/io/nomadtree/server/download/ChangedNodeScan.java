@@ -9,6 +9,7 @@ import io.nomadtree.protocol.Subscription;
 import io.nomadtree.server.proto.ScanRequest;
 import io.nomadtree.server.proto.ShardRequest;
 import io.nomadtree.server.proto.ShardResponse;
+import io.nomadtree.server.rpc.BudgetedCalls;
 import io.nomadtree.server.rpc.Futures;
 import io.nomadtree.server.rpc.ShardMap;
 import java.util.ArrayDeque;
@@ -31,6 +32,10 @@ import java.util.stream.Collectors;
  */
 public final class ChangedNodeScan {
   private static final int PAGE_BYTES = 256 << 10;
+
+  /** Of the pages of all shards in one round, before compression. */
+  private static final int MAX_ROUND_BYTES = 2 << 20;
+
   private static final int MAX_TASKS_PER_ROUND = 2048;
 
   private final ReadServices services;
@@ -71,8 +76,7 @@ public final class ChangedNodeScan {
           changes.getNodesList().forEach(node -> consumer.accept(NodeId.of(node.getId())));
           changes.getUpdatesList().forEach(update -> consumer.accept(NodeId.of(update.getId())));
         };
-    ScanRequest.Builder template =
-        ScanRequest.newBuilder().setSubject(subject).setPageBytes(PAGE_BYTES);
+    ScanRequest.Builder template = ScanRequest.newBuilder().setSubject(subject);
     // A removal names only the top of a subtree, so a second scan walks it as it was.
     return new ChangedNodeScan(
             services, template.setFrom(from).setTo(to), List.of(task), addChanges)
@@ -98,14 +102,14 @@ public final class ChangedNodeScan {
             round.add(tasks.removeFirst());
           }
           return services
-              .router()
-              .route(shardMap -> sendTasks(round, shardMap))
+              .runBudgeted(
+                  calls -> calls.router().route(shardMap -> sendTasks(calls, round, shardMap)))
               .thenApplyAsync(this::addResponses, executor);
         });
   }
 
   private CompletableFuture<List<ShardResponse>> sendTasks(
-      List<ScanTask> round, ShardMap shardMap) {
+      BudgetedCalls calls, List<ScanTask> round, ShardMap shardMap) {
     Map<Integer, List<ScanTask>> tasksByShard =
         round.stream()
             .collect(
@@ -113,14 +117,17 @@ public final class ChangedNodeScan {
                     task -> shardMap.getShardId(task.node().placementKey()),
                     TreeMap::new,
                     Collectors.toList()));
+    int pageBytes = Math.min(PAGE_BYTES, MAX_ROUND_BYTES / Math.max(1, tasksByShard.size()));
     List<CompletableFuture<ShardResponse>> responses = new ArrayList<>();
     tasksByShard.forEach(
         (shardId, shardTasks) -> {
-          ScanRequest.Builder scan = template.toBuilder().setTasks(ScanTask.encode(shardTasks));
+          ScanRequest.Builder scan =
+              template.toBuilder().setTasks(ScanTask.encode(shardTasks)).setPageBytes(pageBytes);
           responses.add(
-              services
-                  .router()
-                  .call(shardMap.getShard(shardId), ShardRequest.newBuilder().setScan(scan)));
+              calls.call(
+                  shardMap.getShard(shardId),
+                  ShardRequest.newBuilder().setScan(scan),
+                  pageBytes + scan.getTasks().size()));
         });
     return Futures.collect(responses);
   }

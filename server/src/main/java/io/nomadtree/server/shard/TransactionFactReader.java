@@ -10,6 +10,7 @@ import io.nomadtree.protocol.Verdict;
 import io.nomadtree.server.proto.StoredTransaction;
 import io.nomadtree.server.proto.TransactionFact;
 import io.nomadtree.server.proto.TransactionLocation;
+import io.nomadtree.server.storage.Messages;
 import io.nomadtree.server.storage.RangeCursor;
 import org.jspecify.annotations.Nullable;
 
@@ -34,14 +35,16 @@ final class TransactionFactReader {
       return fact.build();
     }
     StoredTransaction stored = transactions.loadTransactions(location).getFirst();
-    Transaction transaction = TransactionStore.parseTransaction(stored);
+    Transaction transaction = TransactionHeads.parseHead(stored);
     fact.setLocation(location.toByteString())
-        .setVerdict(stored.getVerdict())
+        // The copy does not keep the chunk in memory.
+        .setVerdict(Messages.parse(Verdict.parser(), stored.getVerdict().toByteArray()))
         .setAuthor(stored.getAuthor())
         .setEnvelope(TransactionStore.copyEnvelope(transaction))
         .setIsRetry(Resolutions.isRetry(transaction));
     if (Claims.isWaiting(stored.getVerdict())) {
-      fact.addAllOperationHashes(OperationHashes.computeHashes(transaction));
+      fact.addAllOperationHashes(
+          OperationHashes.computeHashes(TransactionStore.parseTransaction(stored)));
     }
     boolean canLackMarker =
         state.getEpochs().isRestored()

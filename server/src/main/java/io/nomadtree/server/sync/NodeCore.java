@@ -115,8 +115,9 @@ public final class NodeCore implements NodeService {
             listeners,
             new EvaluationMemory(settings.evaluationBytes()),
             new MemoryBudget("reads of shards", settings.evaluationBytes() / 2),
+            new MemoryBudget("uploads to the archive", settings.evaluationBytes() / 2),
             new StepCache(downloadCacheBytes / 2, pages),
-            new TreeCaches(settings.cacheBytes() - downloadCacheBytes),
+            new TreeCaches(settings.cacheBytes() - downloadCacheBytes, this::countReplicas),
             settings.retention(),
             settings.isRestoreTarget(),
             archive);
@@ -135,6 +136,13 @@ public final class NodeCore implements NodeService {
                 })
         .map(ClusterNode::getId)
         .toList();
+  }
+
+  private int countReplicas() {
+    return (int)
+        router.getShardMap().shards().stream()
+            .filter(shard -> shard.nodeIds().contains(nodeId))
+            .count();
   }
 
   private String findHomeAddress(long homeKey) {

@@ -8,7 +8,8 @@ import io.nomadtree.server.retention.RetentionPolicy;
  *
  * @param cacheBytes the heap for decoded nodes and shared download chunks, for all shards together
  * @param evaluationBytes the heap for usual evaluations, and again for large ones. Reads get half
- *     as much on the node that accepts them, and again on the leaders that answer
+ *     as much on the node that accepts them, and again on the leaders that answer. So do uploads to
+ *     the archive
  * @param isRestoreTarget whether the cluster serves nothing until a backup is restored into it
  */
 public record NodeSettings(

@@ -67,6 +67,7 @@ final class ShardLeader {
       DecisionListeners listeners,
       EvaluationMemory evaluationMemory,
       MemoryBudget readMemory,
+      MemoryBudget archiveMemory,
       StepCache stepCache,
       TreeCaches treeCaches,
       RetentionPolicy retention,
@@ -114,7 +115,13 @@ final class ShardLeader {
     backups = new BackupService(leadership, gate, shared.isRestoreTarget, shared.archive.store());
     archiver =
         new ShardArchiver(
-            leadership, gate, coordinator, router, shared.archive, backups::awaitsRestore);
+            leadership,
+            gate,
+            coordinator,
+            router,
+            shared.archive,
+            shared.archiveMemory,
+            backups::awaitsRestore);
     inspection =
         new InspectionService(
             leadership, gate, coordinator, router, readMemory, backups::awaitsRestore);

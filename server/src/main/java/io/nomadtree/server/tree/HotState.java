@@ -44,7 +44,7 @@ final class HotState {
     this.dueLogs = dueLogs;
     treeId = caches.createTreeId();
     changeTail = new ChangeTail(caches.changeTail, filter);
-    writes = new WriteTracker(SLOT_BITS - caches.tableSizeShift, batchNumber);
+    writes = new WriteTracker(SLOT_BITS - caches.getTableSizeShift(), batchNumber);
   }
 
   static Cell createBlockKey(NodeId node) {

@@ -4,6 +4,7 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.nomadtree.server.storage.SortedEntries;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntSupplier;
 
 /**
  * The heap for the hot state of all trees on a node. Only trees that are read use it, so the
@@ -15,6 +16,10 @@ public final class TreeCaches {
 
   private static final int HEAP_BYTES_PER_ENTRY = 160;
   private static final long FULL_SIZE_TABLE_CACHE_BYTES = 64L << 20;
+
+  /** The hash tables of one tree have about 4 MiB at their full size. */
+  private static final long FULL_SIZE_TABLE_CACHE_BYTES_PER_REPLICA = 16L << 20;
+
   private static final int MAX_TABLE_SIZE_SHIFT = 10;
 
   final RowCache rows;
@@ -26,13 +31,19 @@ public final class TreeCaches {
   final ChangeTail.Memory changeTail;
   final LogLimits logLimits;
 
-  /** Each tree's hash tables are divided by this power of two, so that they fit a small budget. */
-  final int tableSizeShift;
-
+  private final long maxBytes;
+  private final IntSupplier replicaCount;
   private final Cache<Object, SortedEntries.Entry> homeEntries;
   private final AtomicInteger treeCount = new AtomicInteger();
 
   public TreeCaches(long maxBytes) {
+    this(maxBytes, () -> 1);
+  }
+
+  /** {@code replicaCount} supplies the number of replicas that the map gives this node. */
+  public TreeCaches(long maxBytes, IntSupplier replicaCount) {
+    this.maxBytes = maxBytes;
+    this.replicaCount = replicaCount;
     rows = new RowCache(maxBytes / 20 * 10);
     derivedIndexes =
         Caffeine.newBuilder()
@@ -51,10 +62,17 @@ public final class TreeCaches {
     netChanges = new NetChangeCache(maxBytes / 20 * 4);
     changeTail = new ChangeTail.Memory(maxBytes / 20 * 3);
     logLimits = LogLimits.forCache(maxBytes);
-    tableSizeShift =
-        Math.min(
-            Long.SIZE - Long.numberOfLeadingZeros(FULL_SIZE_TABLE_CACHE_BYTES / (maxBytes + 1)),
-            MAX_TABLE_SIZE_SHIFT);
+  }
+
+  /** A new tree's hash tables are divided by this power of two, so that those of all trees fit. */
+  int getTableSizeShift() {
+    long fullSizeCacheBytes =
+        Math.max(
+            FULL_SIZE_TABLE_CACHE_BYTES,
+            FULL_SIZE_TABLE_CACHE_BYTES_PER_REPLICA * replicaCount.getAsInt());
+    return Math.min(
+        Long.SIZE - Long.numberOfLeadingZeros(fullSizeCacheBytes / (maxBytes + 1)),
+        MAX_TABLE_SIZE_SHIFT);
   }
 
   /** Returns the cache for what the shards store about devices. */

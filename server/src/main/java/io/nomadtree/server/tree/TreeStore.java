@@ -50,10 +50,11 @@ public final class TreeStore {
     batches = new BatchCounter(store);
     long batchNumber = batches.getStartedNumber();
     indexedPartitions = new IndexedPartitions(store);
-    changeFilter = new ChangeFilter(store, clock, caches.tableSizeShift);
+    changeFilter = new ChangeFilter(store, clock, caches.getTableSizeShift());
     recentChanges = new RecentChanges(batchNumber);
     hotState = new HotState(caches, changeFilter, dueLogs, batchNumber);
-    fieldWriter = new FieldWriter(store, indexedPartitions, batchNumber, caches.tableSizeShift);
+    fieldWriter =
+        new FieldWriter(store, indexedPartitions, batchNumber, caches.getTableSizeShift());
   }
 
   /** Returns the tree's replacement after its keys were written directly. */

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.nomadtree.server.objectstore.ObjectNames;
 import io.nomadtree.server.objectstore.ObjectStore;
 import io.nomadtree.server.rpc.Futures;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
@@ -11,6 +12,8 @@ import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BiPredicate;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -18,9 +21,20 @@ import java.util.function.Supplier;
  * if its process has ended by then, and its reply arrives after another.
  */
 public final class MemoryObjectStore {
+  private static final class PutCounter {
+    final BiPredicate<String, ByteString> filter;
+    int runningCount;
+    int peakCount;
+
+    PutCounter(BiPredicate<String, ByteString> filter) {
+      this.filter = filter;
+    }
+  }
+
   private final Simulation simulation;
   private final NavigableMap<String, ByteString> objects = new TreeMap<>();
   private final NavigableMap<String, ByteString> deletedObjects = new TreeMap<>();
+  private final List<PutCounter> putCounters = new ArrayList<>();
   private boolean isDown;
   private int failurePercent;
   private int maxDelayMillis = 5;
@@ -49,6 +63,13 @@ public final class MemoryObjectStore {
     return deletedObjects;
   }
 
+  /** Tracks the highest number of concurrent puts whose name and content meet {@code filter}. */
+  public IntSupplier trackPeakPutCount(BiPredicate<String, ByteString> filter) {
+    PutCounter counter = new PutCounter(filter);
+    putCounters.add(counter);
+    return () -> counter.peakCount;
+  }
+
   /** While the store is down, each request fails without effect. */
   public void setDown(boolean value) {
     isDown = value;
@@ -74,13 +95,13 @@ public final class MemoryObjectStore {
     @Override
     public CompletableFuture<Void> putObject(String name, ByteString content) {
       ObjectNames.checkName(name);
-      return sendRequest(() -> objects.put(name, content)).thenAccept(_ -> {});
+      return sendPut(name, content, () -> objects.put(name, content)).thenAccept(_ -> {});
     }
 
     @Override
     public CompletableFuture<Boolean> putObjectIfAbsent(String name, ByteString content) {
       ObjectNames.checkName(name);
-      return sendRequest(() -> objects.putIfAbsent(name, content) == null);
+      return sendPut(name, content, () -> objects.putIfAbsent(name, content) == null);
     }
 
     @Override
@@ -113,6 +134,16 @@ public final class MemoryObjectStore {
                       ? deletedObjects.putIfAbsent(name, objects.remove(name))
                       : null)
           .thenAccept(_ -> {});
+    }
+
+    private <T> CompletableFuture<T> sendPut(String name, ByteString content, Supplier<T> action) {
+      List<PutCounter> counters =
+          putCounters.stream().filter(counter -> counter.filter.test(name, content)).toList();
+      for (PutCounter counter : counters) {
+        counter.peakCount = Math.max(counter.peakCount, ++counter.runningCount);
+      }
+      return sendRequest(action)
+          .whenComplete((_, _) -> counters.forEach(counter -> counter.runningCount--));
     }
 
     private <T> CompletableFuture<T> sendRequest(Supplier<T> action) {

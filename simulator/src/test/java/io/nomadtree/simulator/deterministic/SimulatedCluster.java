@@ -56,7 +56,7 @@ final class SimulatedCluster {
 
   private final Simulation simulation;
   private final ClusterMap foundingMap;
-  private final NodeSettings settings;
+  private NodeSettings settings;
   private Function<SimulatedProcess, ArchiveSettings> archive;
   private final ReplicationOptions options;
   private final Set<Integer> brokenNodeIds = new TreeSet<>();
@@ -156,6 +156,13 @@ final class SimulatedCluster {
   /** Applies to the processes that start from now on. */
   void setArchive(Function<SimulatedProcess, ArchiveSettings> value) {
     archive = value;
+  }
+
+  /** Applies to the processes that start afterwards. */
+  void setEvaluationBytes(long value) {
+    settings =
+        new NodeSettings(settings.retention(), settings.cacheBytes(), value)
+            .withRestoreTarget(settings.isRestoreTarget());
   }
 
   private static ClusterNode describeNode(int nodeId) {

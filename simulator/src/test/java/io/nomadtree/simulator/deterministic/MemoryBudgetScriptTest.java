@@ -1,0 +1,196 @@
+package io.nomadtree.simulator.deterministic;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.nomadtree.core.Limits;
+import io.nomadtree.core.NodeId;
+import io.nomadtree.core.TransactionIds;
+import io.nomadtree.core.Values;
+import io.nomadtree.protocol.Field;
+import io.nomadtree.protocol.FindTransactionsRequest;
+import io.nomadtree.protocol.FindTransactionsResponse;
+import io.nomadtree.protocol.Insert;
+import io.nomadtree.protocol.Operation;
+import io.nomadtree.protocol.ReadRequest;
+import io.nomadtree.protocol.ReadResponse;
+import io.nomadtree.protocol.SyncRequest;
+import io.nomadtree.protocol.Transaction;
+import io.nomadtree.protocol.TransactionRecord;
+import io.nomadtree.server.proto.RpcMessage;
+import io.nomadtree.server.retention.RetentionPolicy;
+import io.nomadtree.server.rpc.Futures;
+import io.nomadtree.server.simulation.MemoryObjectStore;
+import io.nomadtree.server.simulation.SimulatedNode;
+import io.nomadtree.server.simulation.Simulation;
+import io.nomadtree.server.sync.SyncInput;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntSupplier;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What the nodes load and send for large data on many shards, with budgets of 1 MiB. */
+class MemoryBudgetScriptTest {
+  private static final int SHARD_COUNT = 24;
+  private static final int TEXT_BYTES = 400_000;
+
+  private final Simulation simulation = new Simulation(1);
+  private final SimulatedCluster cluster =
+      new SimulatedCluster(simulation, 3, SHARD_COUNT, RetentionPolicy.DEFAULT);
+  private final List<Transaction> transactions = new ArrayList<>();
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void listingLoadsOnlyItsPage(boolean isNewestFirst) {
+    uploadTexts(SHARD_COUNT);
+    var request =
+        FindTransactionsRequest.newBuilder().setNewestFirst(isNewestFirst).setMaxRecordCount(2);
+    List<Transaction> listed = new ArrayList<>();
+
+    List<RpcMessage> messages = recordCalls(() -> listed.addAll(listTransactions(find(request))));
+
+    assertThat(listed)
+        .isEqualTo((isNewestFirst ? transactions.reversed() : transactions).subList(0, 2));
+    assertThat(messages.stream().mapToInt(RpcMessage::getSerializedSize).sum())
+        .isLessThan(3 * TEXT_BYTES);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void pagesThatEndBySizeListEachTransactionOnce(boolean isNewestFirst) {
+    uploadTexts(SHARD_COUNT + 5);
+    var request = FindTransactionsRequest.newBuilder().setNewestFirst(isNewestFirst);
+    List<Transaction> listed = new ArrayList<>();
+    FindTransactionsResponse page;
+    do {
+      page = find(request);
+      assertThat(page.getRecordsCount()).isBetween(1, 11);
+      listed.addAll(listTransactions(page));
+      long lastTimestamp = page.getRecordsList().getLast().getVerdict().getTimestamp();
+      if (isNewestFirst) {
+        request.setBeforeTimestamp(lastTimestamp);
+      } else {
+        request.setAfterTimestamp(lastTimestamp);
+      }
+    } while (page.getHasMore());
+
+    assertThat(listed).isEqualTo(isNewestFirst ? transactions.reversed() : transactions);
+  }
+
+  @Test
+  void concurrentReadsLoadTheirLargeNodesOneAtATime() {
+    uploadTexts(3);
+    List<ReadResponse> pages = new ArrayList<>();
+    ReadRequest request = ReadRequest.newBuilder().setPath("/text-1").build();
+    List<TrafficRecorder.Message> messages = new ArrayList<>();
+
+    // One of the nodes leads the shard, and its calls are no messages.
+    for (String url : cluster.getUrls()) {
+      messages.addAll(
+          cluster
+              .getTraffic()
+              .record(
+                  () ->
+                      pages.addAll(
+                          cluster.call(
+                              (_, operator) ->
+                                  Futures.collect(
+                                      Stream.generate(
+                                              () -> cluster.findNode(url).read(operator, request))
+                                          .limit(8)
+                                          .toList())))));
+    }
+
+    assertThat(pages).hasSize(24).allMatch(page -> page.getSerializedSize() > TEXT_BYTES);
+    int largeCallCount = 0;
+    int runningCount = 0;
+    for (TrafficRecorder.Message message : messages) {
+      if (message.rpc().getRequest().getMaxResponseBytes() > TEXT_BYTES) {
+        largeCallCount++;
+        assertThat(++runningCount).isEqualTo(1);
+      } else if (message.rpc().getResponse().getSerializedSize() > TEXT_BYTES) {
+        runningCount--;
+      }
+    }
+    assertThat(largeCallCount).isEqualTo(16);
+  }
+
+  @Test
+  void archiveAndBaseBackupHoldFewObjectsAtATime() {
+    MemoryObjectStore store = new MemoryObjectStore(simulation);
+    store.setDown(true);
+    cluster.setArchive(SimulatedCluster.archiveTo(store));
+    uploadTexts(SHARD_COUNT);
+    store.setMaxDelayMillis(50);
+    IntSupplier segmentCount =
+        store.trackPeakPutCount(
+            (name, content) -> name.contains("/segments/") && content.size() > TEXT_BYTES / 2);
+    IntSupplier pageCount = store.trackPeakPutCount((name, _) -> name.contains("/pages/"));
+
+    store.setDown(false);
+    simulation.runUntil(
+        "a base backup",
+        120_000,
+        () -> cluster.getReplicas().stream().anyMatch(replica -> replica.getLastBackup() != 0));
+
+    assertThat(segmentCount.getAsInt()).isBetween(1, 3);
+    assertThat(pageCount.getAsInt()).isBetween(2, 12);
+  }
+
+  /** Restarts the nodes with small budgets, and commits on one home shard after the other. */
+  private void uploadTexts(int count) {
+    cluster.awaitSettled();
+    cluster.setEvaluationBytes(2 << 20);
+    simulation.getNodes().forEach(SimulatedNode::kill);
+    simulation.getNodes().forEach(SimulatedNode::start);
+    cluster.awaitSettled();
+    for (int index = 0; index < count; index++) {
+      long homeKey = Long.divideUnsigned(-1, SHARD_COUNT) * (index % SHARD_COUNT) + 1000;
+      Insert.Builder insert =
+          Insert.newBuilder()
+              .setParent(NodeId.ROOT.toBytes())
+              .setName("text-" + index)
+              .addFields(
+                  Field.newBuilder().setName("text").setValue(Values.ofText(createRandomText())));
+      Transaction transaction =
+          Transaction.newBuilder()
+              .setId(TransactionIds.create(homeKey, index + 1))
+              .addOperations(Operation.newBuilder().setInsert(insert))
+              .build();
+      SyncInput input =
+          new SyncInput(
+              SyncRequest.newBuilder()
+                  .setProtocolVersion(Limits.PROTOCOL_VERSION)
+                  .setHomeKey(homeKey)
+                  .setSkipDownload(true)
+                  .build(),
+              List.of(new SyncInput.SerializedTransaction(transaction.toByteString(), 0, 1)));
+      cluster.call(
+          (node, operator) ->
+              node.sync(operator, input, _ -> CompletableFuture.completedFuture(null)));
+      transactions.add(transaction);
+    }
+  }
+
+  private String createRandomText() {
+    byte[] bytes = new byte[TEXT_BYTES / 4 * 3];
+    simulation.getRandom().nextBytes(bytes);
+    return Base64.getEncoder().encodeToString(bytes);
+  }
+
+  private FindTransactionsResponse find(FindTransactionsRequest.Builder request) {
+    return cluster.call((node, operator) -> node.findTransactions(operator, request.build()));
+  }
+
+  private List<RpcMessage> recordCalls(Runnable action) {
+    return cluster.getTraffic().record(action).stream().map(TrafficRecorder.Message::rpc).toList();
+  }
+
+  private static List<Transaction> listTransactions(FindTransactionsResponse page) {
+    return page.getRecordsList().stream().map(TransactionRecord::getTransaction).toList();
+  }
+}
