@@ -2,7 +2,7 @@
 import { sha256 } from "@noble/hashes/sha2.js";
 import { bytesToHex, hexToBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 import { Decimal } from "./decimal.js";
-import { ZERO_TIMESTAMP, type NodeId, type Timestamp } from "./ids.js";
+import { ZERO_TIMESTAMP, type NodeId } from "./ids.js";
 import type { ObservedHash } from "./operation.js";
 import { compareText, getPinnedTimestamp, type Value } from "./values.js";
 

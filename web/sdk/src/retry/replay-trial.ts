@@ -1,5 +1,5 @@
 import type { GuardFailure } from "../model/errors.js";
-import type { NodeId, Timestamp } from "../model/ids.js";
+import type { NodeId } from "../model/ids.js";
 import { hashChildren, hashLosses, hashValue } from "../model/observed-hash.js";
 import type {
   Ending,
