@@ -39,6 +39,7 @@ A stamp's stored form omits the home key and sequence where they equal the write
 - **The old verdict of a waiting retry is enough.** 0.3.0 stored nothing that leads from the first attempt to such a retry, so after the upgrade a person's retry inherited no claim, and added on top
   of a later `set`. A backup written by 0.3.0 showed it. The shard now looks through the work's failed retries if there is no marker.
 - **A merge does not depend on its survivor's children.** A later merge of a namesake returned first, and the resent merge copied a child that it had combined.
+- **Waiting for a reopening is enough.** The converse also happens: an addition that the merge had forwarded waited, a successor reopened the node, and the retry added there. 3 of 24,000 seeds showed it.
 
 A model's scripts and seeds found all but the first and the one about 0.3.0, within half an hour of the first landing. The model of the rule lacks those features.
 

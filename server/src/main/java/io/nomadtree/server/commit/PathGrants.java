@@ -50,6 +50,11 @@ final class PathGrants {
         && (childName.isEmpty() ? grants : grants.getChild(childName)).allows(right);
   }
 
+  /** Returns whether {@code node} and its ancestors are in this version of the tree. */
+  boolean hasPath(NodeId node) {
+    return node.isRoot() || findBelowParent(node) != null;
+  }
+
   private @Nullable Grants findBelowParent(NodeId node) {
     Position position = positions.apply(node);
     if (position == null) {

@@ -63,7 +63,7 @@ final class NodeResolver {
       throw FailedGuard.ofMissingNode(node);
     }
     access.check(node, childName, right);
-    successors.checkNotEnded(node);
+    successors.checkUse(node);
     return findTombstone(node);
   }
 
@@ -246,7 +246,7 @@ final class NodeResolver {
         // This waits for a node that a commit has linked, and its shard has yet to create.
         tree.getHeader(current);
       }
-      successors.checkNotEnded(current);
+      successors.checkUse(current);
       Header end = findTombstone(current);
       if (end == null && names.isEmpty()) {
         return current;

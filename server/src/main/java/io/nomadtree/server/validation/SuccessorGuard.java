@@ -1,5 +1,6 @@
 package io.nomadtree.server.validation;
 
+import io.nomadtree.server.tree.Header;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Values;
 import io.nomadtree.core.view.MergePlan;
@@ -59,7 +60,21 @@ record SuccessorGuard(
     checkVersions(fact, _ -> true);
   }
 
-  /** Checks the use of a node, which commutes with all writes but a delete or merge. */
+  /** Checks the use of a node, which a merge can have forwarded at the first commit. */
+  void checkUse(NodeId node) {
+    if (canHaveSuccessors()) {
+      checkVersions(
+          Fact.ofExistence(node),
+          version -> Values.isAbsent(version.after()) || wasMergedBefore(node, version.writer()));
+    }
+  }
+
+  private boolean wasMergedBefore(NodeId node, Writer creation) {
+    Header end = node.isEnsured() ? history.findEnding(node, creation) : null;
+    return end != null && end.mergedInto() != null;
+  }
+
+  /** Checks an ensure of {@code node}, which commutes with all writes but a delete or merge. */
   void checkNotEnded(NodeId node) {
     if (canHaveSuccessors()) {
       checkVersions(Fact.ofExistence(node), version -> Values.isAbsent(version.after()));

@@ -100,7 +100,7 @@ class StoredVerdictTest {
   /** The retry is encoded as the TypeScript SDK 0.1.0 does, which drops with_children. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void failsAnEarlierSdksRetryOnlyIfItHasDroppedWithChildren(boolean withChildren) {
+  void failsTheRetryOfAMergeWithoutAHash(boolean withChildren) {
     Transaction duplicate = createInsert(1, "duplicate");
     Transaction survivor = createInsert(2, "survivor");
     long base =
@@ -134,11 +134,8 @@ class StoredVerdictTest {
 
     Verdict verdict = upload(retry.toByteString()).getFirst();
 
-    assertThat(verdict.getStatus())
-        .isEqualTo(withChildren ? VerdictStatus.INVALID : VerdictStatus.COMMITTED);
-    assertThat(verdict.getError().getCode() == ErrorCode.UNSUPPORTED_VERSION)
-        .isEqualTo(withChildren);
-  }
+    assertThat(verdict.getError().getCode()).isEqualTo(ErrorCode.UNSUPPORTED_VERSION);
+}
 
   private static ByteString getInsertedId(Transaction transaction) {
     return NodeId.ofInserted(transaction.getId(), 0, transaction.getOperations(0).getInsert())

@@ -275,6 +275,19 @@ class WithdrawnGrantScriptTest extends ScriptedTestBase {
     assertCommitted(merge);
   }
 
+  @Test
+  void withdrawnGrantOnTheRootCoversNoLaterNode() {
+    rep = addDevice(new Principal("west-rep", false, List.of(), List.of("/"), List.of()));
+    commit(office, tx -> tx.insert(east, "cole", Map.of()));
+    NodeId cole = office.getDevice().read(view -> view.getNode("/east/cole")).id();
+    TransactionId covered = queue(tx -> tx.add(acme, "stock", 1));
+    TransactionId credit = queue(tx -> tx.add(cole, "credit", 1));
+    withdrawWest();
+
+    assertCommitted(covered);
+    assertInvalid(credit, ErrorCode.NOT_AUTHORIZED);
+  }
+
   private void withdrawWest() {
     rep.setPrincipal(new Principal("west-rep", false, List.of("/east"), List.of(), List.of()));
   }
