@@ -246,7 +246,7 @@ final class Authorizer implements AccessCheck {
   private boolean isAllowedByWithdrawnGrant(
       @Nullable PathGrants recorded, NodeId node, String childName, Grants.Right right) {
     // A grant on the root needs no path, but a withdrawn one covers no later nodes.
-if (recorded == null || !recorded.allows(node, childName, right) || !recorded.hasPath(node)) {
+    if (recorded == null || !recorded.allows(node, childName, right) || !recorded.hasPath(node)) {
       return false;
     }
     NodeId edited = right == Grants.Right.WRITE ? findEditedNode() : null;

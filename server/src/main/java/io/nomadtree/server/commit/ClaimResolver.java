@@ -52,7 +52,7 @@ record ClaimResolver(UploadContext upload, Chain chain, ResolutionTracker resolu
       return inheritClaim(queued, waiting);
     }
     if (presented != null && claimsCommit) {
-      return createOwn(presented, presented.getTimestamp());
+      return createOwn(limitClaim(presented, queued), presented.getTimestamp());
     }
     if (hasFailed || (presented == null && !upload.epochs().isCurrent(envelope.getEpoch()))) {
       return createUnclaimed(envelope);
@@ -73,6 +73,16 @@ record ClaimResolver(UploadContext upload, Chain chain, ResolutionTracker resolu
             ? epochs.getRestoredTimestamp()
             : epochs.getSharedThrough(envelope.getEpoch());
     return createOwn(createClaimAbove(Math.max(cut, envelope.getBase())), envelope.getBase());
+  }
+
+  /** The verdict stores the claim, which must so be no larger than its transaction. */
+  private static Claim limitClaim(Claim presented, QueuedTransaction queued) {
+    int operationCount = queued.transaction().operations().size();
+    return Claim.newBuilder()
+        .setTimestamp(presented.getTimestamp())
+        .addAllFallbackIndexes(
+            presented.getFallbackIndexesList().stream().limit(operationCount).toList())
+        .build();
   }
 
   private static Claim createClaimAbove(long timestamp) {

@@ -1,11 +1,11 @@
 package io.nomadtree.server.validation;
 
-import io.nomadtree.server.tree.Header;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Values;
 import io.nomadtree.core.view.MergePlan;
 import io.nomadtree.protocol.OperationKind;
 import io.nomadtree.server.tree.Cell;
+import io.nomadtree.server.tree.Header;
 import io.nomadtree.server.tree.Writer;
 import java.util.Collection;
 import java.util.List;

@@ -9,6 +9,7 @@ import io.nomadtree.core.Limits;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.core.TransactionIds;
+import io.nomadtree.protocol.Claim;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.FindTransactionsRequest;
 import io.nomadtree.protocol.Insert;
@@ -27,6 +28,7 @@ import io.nomadtree.server.sync.NodeService;
 import io.nomadtree.server.sync.SyncInput;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -64,6 +66,28 @@ class StoredVerdictTest {
     assertThat(upload(createInsert(1, "c").toByteString()))
         .extracting(verdict -> verdict.getError().getCode())
         .containsExactly(ErrorCode.ID_REUSED);
+  }
+
+  @Test
+  void storesNoClaimThatIsLargerThanItsTransaction() {
+    BackupOperator.Backup backup = new BackupOperator(simulation, cluster).createBackup();
+    Simulation next = new Simulation(2);
+    SimulatedCluster restored =
+        new SimulatedCluster(next, 3, 2, RetentionPolicy.DEFAULT, /* isRestoreTarget= */ true);
+    new BackupOperator(next, restored).restoreBackup(backup);
+    Claim claim =
+        Claim.newBuilder()
+            .setTimestamp(backup.timestamp() + 1)
+            .addAllFallbackIndexes(Collections.nCopies(1000, 0))
+            .build();
+
+    List<Verdict> verdicts =
+        upload(
+            restored,
+            SyncRequest.newBuilder().putClaims(1, claim),
+            createInsert(1, "a").toByteString());
+
+    assertThat(verdicts.getFirst().getClaim().getFallbackIndexesList()).containsExactly(0);
   }
 
   @Test
@@ -135,7 +159,7 @@ class StoredVerdictTest {
     Verdict verdict = upload(retry.toByteString()).getFirst();
 
     assertThat(verdict.getError().getCode()).isEqualTo(ErrorCode.UNSUPPORTED_VERSION);
-}
+  }
 
   private static ByteString getInsertedId(Transaction transaction) {
     return NodeId.ofInserted(transaction.getId(), 0, transaction.getOperations(0).getInsert())
@@ -159,9 +183,14 @@ class StoredVerdictTest {
   }
 
   private List<Verdict> upload(ByteString... transactions) {
+    return upload(cluster, SyncRequest.newBuilder(), transactions);
+  }
+
+  private static List<Verdict> upload(
+      SimulatedCluster target, SyncRequest.Builder request, ByteString... transactions) {
     SyncInput input =
         new SyncInput(
-            SyncRequest.newBuilder()
+            request
                 .setProtocolVersion(Limits.PROTOCOL_VERSION)
                 .setHomeKey(HOME_KEY)
                 .setSkipDownload(true)
@@ -175,7 +204,7 @@ class StoredVerdictTest {
           verdicts.addAll(frame.getVerdicts().getVerdictsList());
           return CompletableFuture.completedFuture(null);
         };
-    cluster.call((node, principal) -> node.sync(principal, input, sink));
+    target.call((node, principal) -> node.sync(principal, input, sink));
     return verdicts;
   }
 
