@@ -139,11 +139,11 @@ public final class SalvageCommand implements Callable<Integer> {
     if (base == null) {
       if (!plan.hasSnapshot()) {
         throw new IOException(
-            "some keys have no surviving replica, or one that is older than the retained history; give the last backup with --base");
+            "some keys have no surviving replica that reaches into the retained history; give the last backup with --base");
       }
       if (plan.getLastBackup() > plan.getCut() && !usesOnlyReplicas) {
         throw new IOException(
-            "the backup of %s is newer than a surviving replica, so give it with --base; if it is lost, pass --replicas-only"
+            "the backup of %s has more than the replicas of some keys, so give it with --base; if it is lost, pass --replicas-only"
                 .formatted(plan.toInstant(plan.getLastBackup())));
       }
       return null;

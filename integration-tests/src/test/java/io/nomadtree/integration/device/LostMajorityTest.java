@@ -71,7 +71,7 @@ class LostMajorityTest extends RestoreTestBase {
       cluster.killNode(nodeId);
     }
 
-    runSalvage(salvaged, "--accept-data-loss").assertFailure(1, "give the last backup with --base");
+    runSalvage(salvaged, "--accept-data-loss").assertFailure(1, "so give it with --base");
     assertThat(runSalvage(salvaged, "--accept-data-loss", "--base=" + backup).assertSuccess())
         .contains("that of the base", "no replica has survived");
     restoreCluster(salvaged, createLayout(1, 3));

@@ -62,20 +62,19 @@ public final class TailUpload {
       upload
           .addTransactions(stored.getTransaction())
           .setOperationCount(upload.getOperationCount() + transaction.getOperationsCount());
-      if (verdict.getStatus() == VerdictStatus.COMMITTED) {
-        // Also for work that was itself recovered: its first commit would order it before the rest.
-        upload.putClaims(
-            nonce,
-            Claim.newBuilder()
-                .setTimestamp(verdict.getTimestamp())
-                .addAllFallbackIndexes(verdict.getFallbackIndexesList())
-                .build());
-      } else {
+      Claim claim = Claims.findClaim(transaction, verdict);
+      if (verdict.getStatus() != VerdictStatus.COMMITTED) {
         upload.addFailedNonces(nonce);
-        Claim claim = Claims.findClaim(transaction, verdict);
-        if (claim != null) {
-          upload.putClaims(nonce, claim);
-        }
+      } else if (claim != null) {
+        // Work that was itself recovered keeps the fallbacks that it has gained since.
+        claim =
+            claim.toBuilder()
+                .clearFallbackIndexes()
+                .addAllFallbackIndexes(verdict.getFallbackIndexesList())
+                .build();
+      }
+      if (claim != null) {
+        upload.putClaims(nonce, claim);
       }
     }
     return upload;

@@ -54,9 +54,12 @@ public record Salvage(NodeClient client, List<Integer> nodeIds) {
     return SalvagePlan.create(descriptions);
   }
 
-  /** Reads the compressed pages of the snapshot at {@code cut} from a source with a replica. */
+  /** Reads the compressed pages of the snapshot at {@code cut} from one source. */
   public void readSnapshot(SalvagePlan.Source source, long cut, Sink<ByteString> sink)
       throws IOException {
+    if (source.replica() == null) {
+      return;
+    }
     for (BackupSection section :
         List.of(BackupSection.DEVICES, BackupSection.TREE, BackupSection.TRANSACTIONS)) {
       readSection(source, ReadBackupPage.newBuilder().setSection(section).setTimestamp(cut), sink);

@@ -85,7 +85,10 @@ public record SalvagePlan(List<Source> sources) {
     return ownsRange && intactCount > voterNodeIds.size() / 2;
   }
 
-  /** Returns the highest timestamp at which the sources hold every commit completely. */
+  /**
+   * Returns the highest timestamp at which the sources hold every commit completely. It is 0, for
+   * the empty tree, if some keys have no replica.
+   */
   public long getCut() {
     return sources.stream()
         .mapToLong(source -> source.replica == null ? 0 : source.replica.getCompleteThrough())
@@ -103,7 +106,7 @@ public record SalvagePlan(List<Source> sources) {
 
   /** Returns whether the sources alone give the tree at the cut. */
   public boolean hasSnapshot() {
-    return sources.stream().allMatch(source -> source.replica != null) && getCut() >= getHorizon();
+    return getCut() >= getHorizon();
   }
 
   /** Returns the timestamp of the last backup that a source knows of, or 0. */

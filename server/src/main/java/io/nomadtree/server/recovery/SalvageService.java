@@ -67,12 +67,15 @@ public record SalvageService(
                 SalvageResponse.newBuilder()
                     .setMap(topology.getMap())
                     .addAllReplicas(
-                        all.stream().filter(replica -> replica.getAppliedIndex() > 0).toList())
+                        all.stream().filter(replica -> replica.getShardId() != 0).toList())
                     .build());
   }
 
   private ReplicaSummary summarize(int shardId, ReplicaView view) {
-    if (view.appliedIndex() == 0) {
+    // The log of a founding shard alone can have its first commits.
+    if (view.appliedIndex() == 0
+        && (view.last().getIndex() == 0
+            || topology.getMap().getShards(shardId).getSourceShardId() != 0)) {
       return ReplicaSummary.getDefaultInstance();
     }
     KeyRange range =

@@ -22,7 +22,8 @@ public record RecoveredWork(Claim claim, Stamp stamp, long successorBound, boole
   public static RecoveredWork create(
       Claim claim, Stamp stamp, int epoch, Epochs epochs, boolean isExactOrder) {
     long bound = stamp.getSequence();
-    if (claim.getTimestamp() != 0) {
+    // In the exact order, each write so far had also preceded this work when it last committed.
+    if (claim.getTimestamp() != 0 && !isExactOrder) {
       // The epoch tells the cut also if later epochs have lower timestamps than the first commit.
       long cut = Math.max(epochs.getSharedThrough(epoch), epochs.findCutBelow(0));
       bound = Math.min(bound, Math.min(cut, epochs.findCutBelow(claim.getTimestamp())));

@@ -6,14 +6,16 @@ import io.nomadtree.client.store.MemoryStore;
 import io.nomadtree.client.view.TreeNode;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Placement;
+import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.FindTransactionsRequest;
 import io.nomadtree.protocol.SplitShardRequest;
 import io.nomadtree.protocol.TransactionId;
-import io.nomadtree.protocol.Verdict;
+import io.nomadtree.protocol.TransactionRecord;
 import io.nomadtree.server.archive.ArchiveSettings;
 import io.nomadtree.server.auth.Principal;
 import io.nomadtree.server.proto.ClusterChange;
 import io.nomadtree.server.recovery.SalvagePlan;
+import io.nomadtree.server.recovery.TailReplayer;
 import io.nomadtree.server.restore.Cut;
 import io.nomadtree.server.retention.RetentionPolicy;
 import io.nomadtree.server.simulation.FaultInjector;
@@ -57,6 +59,9 @@ class LostMajorityScenarioTest {
     private MemoryObjectStore store;
     private SimulatedCluster cluster;
 
+    /** The orders of the last tail that need a lost node, or had committed as a retry. */
+    private List<TransactionId> waitingIds;
+
     Scenario(long seed) {
       simulation = new Simulation(seed);
       random = new Random(simulation.getRandom().nextLong());
@@ -73,18 +78,32 @@ class LostMajorityScenarioTest {
         loseMajority();
         List<TransactionId> survivorIds = restoreCluster();
 
-        assertThat(readWholeOrders()).containsAll(survivorIds);
+        List<TransactionId> keptIds = new ArrayList<>(readWholeOrders());
+        keptIds.addAll(waitingIds);
+        assertThat(keptIds).containsAll(survivorIds);
 
         fleet.drainAll();
-        assertThat(readWholeOrders()).containsExactlyInAnyOrderElementsOf(orderIds);
-        FindTransactionsRequest inbox =
-            FindTransactionsRequest.newBuilder().setUnresolvedOnly(true).build();
-        assertThat(
-                cluster
-                    .call((node, operator) -> node.findTransactions(operator, inbox))
-                    .getRecordsList())
-            .isEmpty();
+        List<TransactionId> finalIds = new ArrayList<>(readWholeOrders());
+        for (TransactionRecord entry : listInbox()) {
+          // Work that had waited after one restore needs a person if the next one loses its retry.
+          assertThat(entry.getVerdict().getError().getCode())
+              .isEqualTo(ErrorCode.FAILED_BEFORE_RESTORE);
+          assertThat(entry.getVerdict().hasClaim()).isTrue();
+          finalIds.add(entry.getTransaction().getId());
+        }
+        assertThat(finalIds).containsExactlyInAnyOrderElementsOf(orderIds);
       }
+    }
+
+    private List<TransactionRecord> listInbox() {
+      FindTransactionsRequest request =
+          FindTransactionsRequest.newBuilder()
+              .setUnresolvedOnly(true)
+              .setMaxRecordCount(1000)
+              .build();
+      return cluster
+          .call((node, operator) -> node.findTransactions(operator, request))
+          .getRecordsList();
     }
 
     private SimulatedCluster createCluster(boolean isRestoreTarget) {
@@ -148,7 +167,7 @@ class LostMajorityScenarioTest {
       injector.stop();
     }
 
-    /** The survivor of the first shard can be behind the others. */
+    /** A survivor of the shard, if it has one, can be behind the others. */
     private void loseMajority() {
       List<Integer> nodeIds =
           new ArrayList<>(cluster.getMap().getShards(1 + random.nextInt(2)).getVoterNodeIdsList());
@@ -157,7 +176,8 @@ class LostMajorityScenarioTest {
         cluster.setRaftFilter((targetNodeId, _) -> targetNodeId != nodeIds.getLast());
       }
       runLoad();
-      nodeIds.subList(0, 2).forEach(cluster::breakNode);
+      boolean losesAll = simulation.getNodes().size() > 3 && random.nextInt(4) == 0;
+      nodeIds.subList(0, losesAll ? 3 : 2).forEach(cluster::breakNode);
       cluster.setRaftFilter((_, _) -> true);
       runLoad();
     }
@@ -193,16 +213,16 @@ class LostMajorityScenarioTest {
                   : operator.restoreSalvage(source),
           simulation,
           cluster);
+      waitingIds =
+          operator.getOutcomes().keySet().stream()
+              .filter(id -> operator.getOutcomes().get(id) != TailReplayer.Outcome.COMMITTED)
+              .toList();
       return survivorIds;
     }
 
     private List<TransactionId> listAcknowledged() {
       return orderIds.stream()
-          .filter(
-              id -> {
-                Verdict verdict = authorsById.get(id).getDevice().findVerdict(id);
-                return verdict != null;
-              })
+          .filter(id -> authorsById.get(id).getDevice().findVerdict(id) != null)
           .toList();
     }
 
@@ -255,6 +275,9 @@ class LostMajorityScenarioTest {
           .getDevice()
           .read(
               view -> {
+                if (view.findNode("/orders") == null) {
+                  return List.<TransactionId>of();
+                }
                 List<Integer> amounts =
                     view.getChildren(view.getNode("/orders").id()).stream()
                         .map(order -> Integer.valueOf(order.name()))

@@ -16,10 +16,13 @@ import io.nomadtree.protocol.ReplicaStatus;
 import io.nomadtree.protocol.SplitShardRequest;
 import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.protocol.UpdateDeviceRequest;
+import io.nomadtree.server.backup.BackupFormat;
 import io.nomadtree.server.proto.ClusterChange;
+import io.nomadtree.server.proto.OverrideRecord;
 import io.nomadtree.server.recovery.SalvagePlan;
 import io.nomadtree.server.recovery.TailReplayer;
 import io.nomadtree.server.recovery.TailReplayer.Outcome;
+import io.nomadtree.server.shard.ShardKeys;
 import io.nomadtree.server.simulation.MemoryObjectStore;
 import io.nomadtree.server.simulation.SimulatedNode;
 import io.nomadtree.server.simulation.Simulation;
@@ -119,6 +122,41 @@ class SalvageScriptTest extends ScriptedTestBase {
     fleet.drainAll();
     assertThat(findId("/lost/account/order")).isNotNull();
     assertInboxIsEmpty();
+  }
+
+  /** The set is in the tail as a resend, and must stay before the lost add that had followed it. */
+  @Test
+  void keepsTheOrderOfWorkThatAnEarlierRestoreHadLost() {
+    BackupOperator.Backup backup = createBackup();
+    commit(keptHome, tx -> tx.set(kept, "stock", 40));
+    commit(lostHome, tx -> tx.add(kept, "stock", -1));
+    restoreBackup(backup);
+    sync(rep);
+    stopReplication();
+    List.of(keptHome, lostHome).forEach(this::sync);
+
+    restore(salvage());
+
+    fleet.drainAll();
+    assertThat(getNumber("/kept", "stock")).isEqualTo(39);
+    assertInboxIsEmpty();
+  }
+
+  /** The resent add has an older origin than the set that it had followed. */
+  @Test
+  void replaysRecoveredWorkAfterTheNewWorkThatPrecededIt() {
+    BackupOperator.Backup backup = createBackup();
+    commit(keptHome, tx -> tx.add(kept, "stock", -1));
+    restoreBackup(backup);
+    SimulatedDevice clerk = addSeller(1);
+    stopReplication();
+    commit(clerk, tx -> tx.set(kept, "stock", 40));
+    sync(keptHome);
+
+    restore(salvage());
+
+    sync(rep);
+    assertThat(getNumber("/kept", "stock")).isEqualTo(39);
   }
 
   @Test
@@ -227,6 +265,38 @@ class SalvageScriptTest extends ScriptedTestBase {
 
     restore(TailOperator.salvageCluster(cluster, backup));
 
+    assertStocks(8);
+  }
+
+  @Test
+  void servesAnUnfinishedOverrideOfAnEarlierReleaseOnlyAfterASalvage() {
+    long completeThrough =
+        office.getDevice().findVerdict(commit(office, this::debitBoth)).getTimestamp();
+    commit(keptHome, this::debitBoth);
+    BackupOperator.Backup backup = createBackup();
+    OverrideRecord unfinished =
+        OverrideRecord.newBuilder().setCompleteThrough(completeThrough).build();
+    backup
+        .pages()
+        .add(
+            BackupFormat.encodePage(
+                List.of(
+                    BackupFormat.createEntryRecord(
+                            ShardKeys.getOverrideKey(), unfinished.toByteString())
+                        .setPlacementKey(lost.placementKey())
+                        .build())));
+    restoreBackup(backup);
+    simulation.getNodes().forEach(SimulatedNode::kill);
+    simulation.getNodes().forEach(SimulatedNode::start);
+    simulation.runFor(10_000);
+    ReadRequest read = ReadRequest.newBuilder().setPath("/lost").build();
+    assertThatThrownBy(() -> cluster.call((node, principal) -> node.read(principal, read)))
+        .hasMessageContaining("cluster salvage");
+
+    TailOperator.Salvaged salvaged = TailOperator.salvageCluster(cluster, /* base= */ null);
+    restore(salvaged);
+
+    assertThat(salvaged.plan().getCut()).isEqualTo(completeThrough);
     assertStocks(8);
   }
 
