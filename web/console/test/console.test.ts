@@ -147,6 +147,7 @@ test("rejects a rep's token, and removes the token from the address", async () =
 test("shows the nodes, the leaders and the traffic that other nodes served", async () => {
   await expect.poll(() => page.getByText("up", { exact: true }).count()).toBe(3);
   await expect.poll(() => page.getByRole("cell", { name: /^Node \d$/ }).count()).toBe(4);
+  await expectText(page.locator(".archive"), " s behind");
   await expect.poll(() => page.locator("figure canvas").count()).toBe(6);
   await expect
     .poll(async () => {

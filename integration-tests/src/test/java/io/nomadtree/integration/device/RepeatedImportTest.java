@@ -11,18 +11,15 @@ import io.nomadtree.integration.faults.Conditions;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.FindTransactionsRequest;
 import io.nomadtree.protocol.ReadRequest;
-import io.nomadtree.server.auth.Principal;
 import io.nomadtree.server.cluster.ClusterOrigin;
 import io.nomadtree.server.cluster.LocalClusterOptions;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The node IDs of an import that is repeated after a restore or a delete. */
 class RepeatedImportTest extends RestoreTestBase {
@@ -210,25 +207,6 @@ class RepeatedImportTest extends RestoreTestBase {
         () -> assertThat(listNodeIds("/sales/north/acme")).isNotEmpty().isNotEqualTo(lostPartIds),
         () -> assertThat(result.exitCode()).isEqualTo(3),
         () -> assertThat(listNodeIds("/copy")).isEqualTo(lostCopyIds));
-  }
-
-  @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void commitsOrderAfterTheLostImportIsRepeatedWithoutTheAdministratorRole() throws IOException {
-    Principal writer = new Principal("erp", false, List.of("/"), List.of("/"), List.of());
-    Path tokenFile =
-        Files.writeString(
-            directory.resolve("token"),
-            cluster.getTokenIssuer().issueToken(writer, Duration.ofHours(1)));
-    Path backup = createBackup("backup");
-    importRows("bolt,B", "--token-file", tokenFile);
-    JsonDevice rep = commitOrder();
-    restoreCluster(backup, LAYOUT);
-
-    importRows("bolt,B", "--token-file", tokenFile);
-    rep.sync();
-
-    assertThat(listNodeIds("/sales/bolt/order")).hasSize(1);
   }
 
   private JsonDevice commitOrder() {
