@@ -1,6 +1,7 @@
 package io.nomadtree.server.shard;
 
 import io.nomadtree.core.Claims;
+import io.nomadtree.core.Placeholders;
 import io.nomadtree.core.Resolutions;
 import io.nomadtree.core.TransactionIds;
 import io.nomadtree.protocol.Resolution;
@@ -45,6 +46,12 @@ final class TransactionFactReader {
     if (Claims.isWaiting(stored.getVerdict())) {
       fact.addAllOperationHashes(
           OperationHashes.computeHashes(TransactionStore.parseTransaction(stored)));
+    }
+    // Such a dismissal only acknowledges the loss. The device can recover the operations later.
+    if (fact.getResolution().getDismissed()
+        && Placeholders.isPlaceholder(transaction)
+        && Placeholders.isLost(TransactionStore.parseTransaction(stored))) {
+      fact.clearResolution();
     }
     boolean canLackMarker =
         state.getEpochs().isRestored()
