@@ -27,7 +27,10 @@ Segments are not compressed. The chunk already is, as are large blocks, and the 
 ## Wrong guesses
 
 - Reading the header every 10 s seemed enough to notice an emptied archive. Once base backups forced rounds, a test showed a manifest for segments that
-  were gone, with `archived: true` in between. Each round now reads the header, in parallel with its fences.
+  were gone, with `archived: true` in between. Each round then read the header, in parallel with its fences.
+- The header does not reveal a copy of the archive, which is how an operator moves one: copy it, and switch the nodes one by one. Manifests would cover segments that only the original has.
+  A round now reads its last manifest instead, and `SegmentVerifier` reads the segments around each change of leader. A missing one raises `complete_after`. Hashing the location into
+  the archive ID would be shorter, but nodes that mount one directory under two paths could then never archive.
 - A reply first got `archived: false` at once while a base was needed, and the feed an empty page. So a consumer found nothing directly after the restore of a
   small backup, whose base takes a second. Both now wait for the base like for a manifest.
 - 300 random seeds did not notice a fence without `awaitRunningAttempts`: a simulated evaluation takes at most 0.2 ms. `coversACommitThatIsStillEvaluatedWhenTheRoundBegins`

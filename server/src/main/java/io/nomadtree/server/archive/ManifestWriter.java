@@ -6,6 +6,7 @@ import io.nomadtree.server.objectstore.ObjectStore;
 import io.nomadtree.server.objectstore.ObjectStores;
 import io.nomadtree.server.proto.ArchiveHeader;
 import io.nomadtree.server.proto.ArchiveManifest;
+import io.nomadtree.server.proto.ArchiveResponse;
 import io.nomadtree.server.proto.ArchiveState;
 import io.nomadtree.server.proto.ArchiveUpdate;
 import io.nomadtree.server.proto.ArchivedAccess;
@@ -28,11 +29,13 @@ final class ManifestWriter {
   private ArchiveHeader header = ArchiveHeader.getDefaultInstance();
   private ArchiveManifest lastManifest = ArchiveManifest.getDefaultInstance();
   private long lastNumber;
+  private SegmentVerifier verifier;
 
   ManifestWriter(Leadership leadership, ObjectStore store, String location) {
     this.leadership = leadership;
     this.store = store;
     this.location = location;
+    verifier = new SegmentVerifier(store, header.getEpoch());
   }
 
   ArchiveHeader getHeader() {
@@ -63,14 +66,22 @@ final class ManifestWriter {
         .thenAcceptAsync(this::acceptLast, leadership);
   }
 
-  /** Yields whether the store still has the header, and so was neither emptied nor replaced. */
-  CompletableFuture<Boolean> checkHeader() {
-    return readHeader().thenApply(header::equals);
+  /** Yields whether the store was neither emptied nor replaced, not even with an earlier copy. */
+  CompletableFuture<Boolean> checkLastObject() {
+    return lastManifest.getNumber() == 0
+        ? readHeader().thenApply(header::equals)
+        : Manifests.read(store, header.getEpoch(), lastManifest.getNumber())
+            .thenApply(lastManifest::equals);
   }
 
-  /** As {@link #checkHeader}, and whether nobody else has added a manifest or the seal. */
+  /** See {@link SegmentVerifier#verifyShard}. */
+  CompletableFuture<Long> verifyShard(ArchiveResponse fenced, long coveredPosition) {
+    return verifier.verifyShard(fenced, coveredPosition);
+  }
+
+  /** As {@link #checkLastObject}, and whether nobody else has added a manifest or the seal. */
   CompletableFuture<Boolean> checkUnchanged() {
-    return checkHeader()
+    return checkLastObject()
         .thenCombine(
             store.getObject(ArchiveNames.getManifestName(header.getEpoch(), lastNumber + 1)),
             (isSame, next) -> isSame && next.isEmpty());
@@ -180,6 +191,7 @@ final class ManifestWriter {
       throw createUsedError();
     }
     header = found;
+    verifier = new SegmentVerifier(store, header.getEpoch());
   }
 
   private void acceptLast(Manifests.Last last) {

@@ -189,7 +189,7 @@ final class RoundRunner {
             .setClusterId(manifests.getHeader().getClusterId())
             .setArchiveId(manifests.getHeader().getArchiveId())
             .build();
-    CompletableFuture<Boolean> hasHeader = manifests.checkHeader();
+    CompletableFuture<Boolean> isSameStore = manifests.checkLastObject();
     CompletableFuture<List<ArchiveResponse>> fenced =
         router.route(
             map ->
@@ -197,10 +197,10 @@ final class RoundRunner {
                     map.shards().stream()
                         .map(shard -> fenceShard(shard, fence, previous))
                         .toList()));
-    return CompletableFuture.allOf(hasHeader, fenced)
+    return CompletableFuture.allOf(isSameStore, fenced)
         .thenComposeAsync(
             _ ->
-                hasHeader.join()
+                isSameStore.join()
                     ? finishRound(fence.getTimestamp(), fenced.join(), previous)
                     : CompletableFuture.completedFuture(false),
             leadership);
@@ -222,7 +222,15 @@ final class RoundRunner {
                 throw new StaleShardMapException(shard.id());
               }
               return response.getArchive();
-            });
+            })
+        .thenComposeAsync(
+            fenced ->
+                manifests
+                    .verifyShard(fenced, findNextPosition(previous, shard.id()))
+                    .thenApply(
+                        completeAfter ->
+                            fenced.toBuilder().setCompleteAfter(completeAfter).build()),
+            leadership);
   }
 
   private CompletableFuture<Boolean> finishRound(

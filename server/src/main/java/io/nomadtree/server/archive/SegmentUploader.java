@@ -45,6 +45,7 @@ final class SegmentUploader {
   /** Whether the header and the segments have been read since the last failure. */
   private boolean isConnected;
 
+  private long connectedPosition;
   private long expectedClusterId;
   private long requestedPosition;
   private @Nullable CompletableFuture<Void> runningStep;
@@ -62,6 +63,11 @@ final class SegmentUploader {
   void expectHeader(long clusterId, long archiveId) {
     expectedClusterId = clusterId;
     isConnected &= archiveId == queue.getState().getArchiveId();
+  }
+
+  /** Returns the position from which this leader has uploaded since it last read the store. */
+  long getConnectedPosition() {
+    return connectedPosition;
   }
 
   /** Returns the position after the last entry that is uploaded or dropped. */
@@ -113,7 +119,12 @@ final class SegmentUploader {
                                         .formatted(location, name))))),
             leadership)
         .thenCompose(_ -> Futures.repeat(leadership, this::adoptSegment))
-        .thenRunAsync(() -> isConnected = true, leadership);
+        .thenRunAsync(
+            () -> {
+              isConnected = true;
+              connectedPosition = getUploadedPosition();
+            },
+            leadership);
   }
 
   private CompletableFuture<Void> attachHeader(ArchiveHeader header) {

@@ -316,6 +316,7 @@ public final class ShardArchiver {
                 .setNextPosition(segments.getUploadedPosition())
                 .setHighestTimestamp(state.getHighestTimestamp()))
         .setCompleteAfter(state.getCompleteAfter())
+        .setTermPosition(segments.getConnectedPosition())
         .setCeiling(
             Math.max(
                 leadership.getLogicalClock(), leadership.getState().getCounters().getCeiling()))

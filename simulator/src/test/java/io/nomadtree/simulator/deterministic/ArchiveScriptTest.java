@@ -17,6 +17,7 @@ import io.nomadtree.server.archive.ArchiveSettings;
 import io.nomadtree.server.proto.ArchiveEntry;
 import io.nomadtree.server.proto.ArchiveManifest;
 import io.nomadtree.server.proto.ClusterChange;
+import io.nomadtree.server.simulation.MemoryObjectStore;
 import io.nomadtree.server.sync.SyncInput;
 import java.util.List;
 import java.util.Map;
@@ -191,6 +192,40 @@ final class ArchiveScriptTest extends ArchiveTestBase {
     checker.checkArchive();
     assertThat(getLastManifest().getCompleteAfter()).isGreaterThan(lost.getTimestamp());
     assertThat(checker.listArchivedVerdicts()).hasSize(reps.size());
+  }
+
+  @Test
+  void needsABaseIfTheArchiveIsReplacedWithAnEarlierCopy() {
+    simulation.runFor(10_000);
+    Map<String, ByteString> copy = Map.copyOf(store.getObjects());
+    Verdict lost = commit(reps.get(1));
+    checker.awaitCaughtUp();
+
+    store.getObjects().keySet().retainAll(copy.keySet());
+
+    assertThat(holdReply()).isTrue();
+    assertThat(getLastManifest().getCompleteAfter()).isGreaterThanOrEqualTo(lost.getTimestamp());
+  }
+
+  @Test
+  void needsABaseIfSomeNodesStillWriteToTheOriginalOfACopy() {
+    simulation.runFor(10_000);
+    MemoryObjectStore original = new MemoryObjectStore(simulation);
+    original.getObjects().putAll(store.getObjects());
+    int lateNodeId = getNode().getReadServices().router().findLeaderNodeId(2);
+    cluster.setArchive(
+        process ->
+            SimulatedCluster.archiveTo(process.getNodeId() == lateNodeId ? original : store)
+                .apply(process));
+    restartNodes();
+    simulation.runFor(10_000);
+
+    Verdict misplaced = commit(reps.get(1));
+    checker.awaitCaughtUp();
+
+    assertThat(checker.listArchivedVerdicts()).isEmpty();
+    assertThat(getLastManifest().getCompleteAfter())
+        .isGreaterThanOrEqualTo(misplaced.getTimestamp());
   }
 
   @Test
