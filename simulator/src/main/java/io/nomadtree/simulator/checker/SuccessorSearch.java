@@ -2,7 +2,6 @@ package io.nomadtree.simulator.checker;
 
 import com.google.protobuf.ByteString;
 import io.nomadtree.protocol.Operation;
-import io.nomadtree.protocol.OperationKind;
 import io.nomadtree.protocol.Redirect;
 import io.nomadtree.simulator.checker.Fact.Aspect;
 import java.util.LinkedHashSet;
@@ -51,10 +50,10 @@ final class SuccessorSearch {
     Stream<ByteString> passedIds = evaluation.getCounterparts().stream().map(ModelNode::getId);
     switch (operation.getKindCase()) {
       case ENSURE -> {
-        checkEnsure(nodeId);
+        checkNotEnded(nodeId);
         passedIds
             .map(parent -> Identifiers.getEnsuredId(parent, operation.getEnsure().getName()))
-            .forEach(this::checkEnsure);
+            .forEach(this::checkNotEnded);
       }
       case SET, REPOINT, MAX, MIN -> checkWrite(FieldOperation.of(operation).getFact());
       case ADD ->
@@ -77,14 +76,14 @@ final class SuccessorSearch {
     if (!operation.getMerge().getWithChildren()) {
       top.listSubtree().forEach(this::checkAllFacts);
       if (operation.hasMerge()) {
-        checkEnsure(operation.getMerge().getInto());
+        checkNotEnded(operation.getMerge().getInto());
       }
       return;
     }
     Expansion expansion = Expansion.create(tree, top, tree.getNode(operation.getMerge().getInto()));
     for (Expansion.Pair pair : expansion.pairs()) {
       checkAllFacts(pair.source());
-      checkEnsure(pair.destinationId());
+      checkNotEnded(pair.destinationId());
       if (pair.isCopy()) {
         pair.source()
             .getValues()
@@ -132,20 +131,26 @@ final class SuccessorSearch {
             .filter(write -> !write.isRelative() || write.kind().getNumber() != kind));
   }
 
-  /** Of the writes of an existence, only inserts and endings are not ensures. */
-  private void checkEnsure(ByteString nodeId) {
-    checkUse(nodeId);
-    addSuccessors(
-        streamVersions(nodeId)
-            .map(PositionVersion::write)
-            .filter(write -> write.kind() == OperationKind.INSERT));
-  }
-
-  private void checkUse(ByteString nodeId) {
+  private void checkNotEnded(ByteString nodeId) {
     addSuccessors(
         streamVersions(nodeId)
             .filter(version -> !version.position().isLive())
             .map(PositionVersion::write));
+  }
+
+  /** Checks a node that the operation names, or is forwarded through or to. */
+  private void checkUse(ByteString nodeId) {
+    checkNotEnded(nodeId);
+    addSuccessors(
+        streamVersions(nodeId)
+            .filter(SuccessorSearch::reopensMergedNode)
+            .map(PositionVersion::write));
+  }
+
+  private static boolean reopensMergedNode(PositionVersion version) {
+    PositionVersion previous = version.previous();
+    Position.Ending ending = previous == null ? null : previous.position().ending();
+    return version.opensInterval() && ending != null && ending.into() != null;
   }
 
   private Stream<PositionVersion> streamVersions(ByteString nodeId) {

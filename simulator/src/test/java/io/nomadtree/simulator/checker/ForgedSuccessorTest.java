@@ -183,6 +183,19 @@ class ForgedSuccessorTest {
   }
 
   @Test
+  void reportsAdditionToAMergedNodeThatASuccessorHasReopened() {
+    clerk.commit(merge(ACME_ORDERS, BOLT));
+    long cut = scenario.getLastTimestamp();
+    Upload lost = rep.send(add(ACME_ORDERS, "count", 1)).addRedirect(0, ACME_ORDERS, BOLT).commit();
+    office.advanceBase();
+    Upload reopening = office.commit(ensure(ACME, "orders"));
+    scenario.restoreBackup(cut);
+    office.resend(reopening).commit();
+    rep.resend(lost).commit();
+    assertConflictIsMissed();
+  }
+
+  @Test
   void acceptsAdditionThatANewMergeForwards() {
     Upload lost = rep.commit(add(TERMS, "count", 1));
     scenario.restoreBackup(SETUP_TIMESTAMP);

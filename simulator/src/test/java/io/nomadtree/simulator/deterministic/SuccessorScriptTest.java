@@ -239,6 +239,20 @@ class SuccessorScriptTest extends ScriptedTestBase {
   }
 
   @Test
+  void forwardedAdditionDoesNotGoToTheNodeThatWasReopenedLater() {
+    NodeId orders = shareEnsured(acme, "orders");
+    commit(office, tx -> tx.merge(orders, bolt));
+    BackupOperator.Backup backup = createBackup();
+    TransactionId sale = commit(rep, tx -> tx.add(orders, "stock", 1));
+    sync(office);
+    TransactionId reopening = commit(office, tx -> tx.ensure(acme, "orders"));
+
+    restoreAndSyncInOrder(backup, office, rep);
+
+    assertWaitsFor(sale, reopening);
+  }
+
+  @Test
   void additionToAReopenedNodeDoesNotFollowItsFormerMerge() {
     NodeId orders = shareEnsured(acme, "orders");
     share(tx -> tx.merge(orders, bolt));
