@@ -19,3 +19,10 @@ were [evicted](stalled-readers-block-large-values.md).
 loopback took 27, 27 and 25 ms, against 24, 32 and 23 ms before, in alternating runs on a busy machine.
 
 **Test.** `SyncStreamTest.queuesNoFurtherPageForStalledReader` and `AdmissionTest.smallBuffersStayWithinTheMemoryOfDownloads`.
+
+## Whole regions
+
+With the archive running, `StalledReaderTest` and one test of `ConcurrentEvaluationTest` ended their node in each of three runs. We first suspected the archive's
+uploads. The heap dump of the first had 25 pending replies of 8.6 MB: 214 MB by the budget, and 400 MB in regions, because G1 gives each such array two regions of 8 MiB.
+The second had the same waste in the write buffers, which now hold each large decision twice. Both budgets now count whole regions, and both tests passed in two runs.
+The second still has up to 199 of its 256 MB live.

@@ -12,6 +12,7 @@ import io.nomadtree.server.auth.TokenVerifier;
 import io.nomadtree.server.json.Arguments;
 import io.nomadtree.server.metrics.ApiMetrics;
 import io.nomadtree.server.metrics.NodeMetrics;
+import io.nomadtree.server.runtime.HeapRegions;
 import io.nomadtree.server.sync.NodeService;
 import io.nomadtree.server.sync.SyncInput;
 import io.vertx.core.Context;
@@ -93,10 +94,18 @@ final class Exchange {
                       allowEviction(upload, Arrays.hashCode(upload.body));
                       return endpoint.handler().apply(upload.principal, message);
                     })
-                .thenApply(reply -> reserveReply(upload, reply, 2L * reply.getSerializedSize()))
+                .thenApply(
+                    reply ->
+                        reserveReply(
+                            upload,
+                            reply,
+                            2 * HeapRegions.estimateArrayBytes(reply.getSerializedSize())))
                 .thenApplyAsync(replyFormat::encodeMessage, resources.codecPool)
                 .thenCompose(
-                    body -> writer.writeLastPart(reserveReply(upload, body, body.size()))));
+                    body ->
+                        writer.writeLastPart(
+                            reserveReply(
+                                upload, body, HeapRegions.estimateArrayBytes(body.size())))));
   }
 
   private void allowEviction(Upload upload, long clientId) {

@@ -7,6 +7,7 @@ import io.nomadtree.protocol.QueueStatus;
 import io.nomadtree.protocol.SyncFrame;
 import io.nomadtree.protocol.VerdictBatch;
 import io.nomadtree.server.metrics.ApiMetrics;
+import io.nomadtree.server.runtime.HeapRegions;
 import io.nomadtree.server.sync.NodeService.FrameSink;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -97,7 +98,7 @@ final class FrameStream implements FrameSink {
     long byteCount = 0;
     long maxTextBytes = 0;
     for (ByteString chunk : chunks) {
-      byteCount += chunk.size();
+      byteCount += HeapRegions.estimateArrayBytes(chunk.size());
       if (format == BodyFormat.JSON) {
         maxTextBytes = Math.max(maxTextBytes, JSON_BYTES_PER_BYTE * Chunks.getContentBytes(chunk));
       }

@@ -1,6 +1,7 @@
 package io.nomadtree.server.storage;
 
 import com.google.protobuf.ByteString;
+import io.nomadtree.server.runtime.HeapRegions;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
@@ -74,7 +75,7 @@ public final class RecordArena {
       slab = length == SlabPool.SLAB_BYTES ? pool.take() : new byte[length];
       slabs[++slabIndex] = slab;
       position = 0;
-      allocatedBytes += slab.length;
+      allocatedBytes += HeapRegions.estimateArrayBytes(slab.length);
     }
     int start = position;
     INTS.set(slab, start + PREFIX_LINK, prefixLink);
