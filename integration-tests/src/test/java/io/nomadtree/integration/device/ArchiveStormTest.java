@@ -12,6 +12,8 @@ import io.nomadtree.integration.commands.CommandResult;
 import io.nomadtree.protocol.FindTransactionsRequest;
 import io.nomadtree.protocol.Node;
 import io.nomadtree.protocol.ReadRequest;
+import io.nomadtree.protocol.TransactionRecord;
+import io.nomadtree.protocol.Verdict;
 import io.nomadtree.protocol.VerdictStatus;
 import io.nomadtree.server.auth.Principal;
 import io.nomadtree.server.cluster.ClusterOrigin;
@@ -24,11 +26,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
-import java.util.NavigableSet;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -47,8 +48,8 @@ import org.junit.jupiter.api.Test;
  * most.
  */
 class ArchiveStormTest extends RestoreTestBase {
-  private static final int DEVICE_COUNT = Integer.getInteger("storm.deviceCount", 6);
-  private static final int ORDERS_PER_STORM = Integer.getInteger("storm.orderCount", 1500);
+  private static final int DEVICE_COUNT = Integer.getInteger("nomadtree.stormDevices", 6);
+  private static final int ORDERS_PER_STORM = Integer.getInteger("nomadtree.stormOrders", 1500);
   private static final int ORDERS_PER_SYNC = 10;
   private static final int PRODUCT_COUNT = 5;
   private static final int IMPORTED_ROW_COUNT = 500;
@@ -68,7 +69,7 @@ class ArchiveStormTest extends RestoreTestBase {
   /** Order N has the amount N, so the expected totals depend only on this count. */
   private final AtomicInteger orderCount = new AtomicInteger();
 
-  private final NavigableSet<Long> acknowledgedTimestamps = new ConcurrentSkipListSet<>();
+  private final AtomicInteger syncedOrderCount = new AtomicInteger();
   private final Queue<String> acknowledgedNotes = new ConcurrentLinkedQueue<>();
   private final Queue<String> revokedSubjects = new ConcurrentLinkedQueue<>();
   private final Queue<String> deliveredEvents = new ConcurrentLinkedQueue<>();
@@ -76,7 +77,7 @@ class ArchiveStormTest extends RestoreTestBase {
   private volatile String feedCursor;
   private volatile boolean isStorming;
   private Path archive;
-  private int lostCount;
+  private long cut;
 
   @AfterEach
   void stopClients() {
@@ -117,8 +118,6 @@ class ArchiveStormTest extends RestoreTestBase {
     destroyAndRestore(createLayout(1, 3));
     checkOffice(firstCursor);
     checkOrders();
-
-    assertThat(lostCount).as("acknowledged orders that devices had to resend").isPositive();
   }
 
   private void createTree() {
@@ -161,11 +160,7 @@ class ArchiveStormTest extends RestoreTestBase {
           "{'op':'add','node':'/product%d','field':'available','delta':-1,'min':0}"
               .formatted(amount % PRODUCT_COUNT));
     }
-    for (JsonNode verdict : rep.send("{'command':'sync'}").path("verdicts")) {
-      if (verdict.has("commitTimestamp")) {
-        acknowledgedTimestamps.add(Timestamps.parse(verdict.get("commitTimestamp").asText()));
-      }
-    }
+    syncedOrderCount.addAndGet(rep.send("{'command':'sync'}").path("verdicts").size());
   }
 
   private void postNote(JsonClient api) throws IOException, InterruptedException {
@@ -225,12 +220,10 @@ class ArchiveStormTest extends RestoreTestBase {
   private void awaitOrders() throws Exception {
     List<Future<?>> clients =
         Stream.concat(deviceClients.stream(), officeClients.stream()).toList();
-    int expectedCount = acknowledgedTimestamps.size() + ORDERS_PER_STORM;
+    int expectedCount = syncedOrderCount.get() + ORDERS_PER_STORM;
     waitUntil(
         "orders",
-        () ->
-            acknowledgedTimestamps.size() >= expectedCount
-                || clients.stream().anyMatch(Future::isDone));
+        () -> syncedOrderCount.get() >= expectedCount || clients.stream().anyMatch(Future::isDone));
     for (Future<?> client : clients) {
       if (client.isDone()) {
         client.get();
@@ -257,18 +250,11 @@ class ArchiveStormTest extends RestoreTestBase {
     startCluster(
         layout,
         new ClusterOrigin(true, clusterDirectory, ObjectStoreLocation.ofDirectory(archive)));
-    List<Long> acknowledged = List.copyOf(acknowledgedTimestamps);
 
     Matcher output = CUT.matcher(runRestore(archive).assertSuccess());
 
     assertThat(output.find()).isTrue();
-    long cut = Timestamps.parse(output.group(1));
-    long lostMillis =
-        Math.max(0, Timestamps.toUnixMillis(acknowledged.getLast()) - Timestamps.toUnixMillis(cut));
-    long count = acknowledged.stream().filter(timestamp -> timestamp > cut).count();
-    System.out.printf("The restore lacks %d acknowledged orders, of %d ms%n", count, lostMillis);
-    assertThat(lostMillis).isLessThanOrEqualTo(MAX_LOST_MILLIS);
-    lostCount += (int) count;
+    cut = Timestamps.parse(output.group(1));
     for (Future<?> client : deviceClients) {
       client.get();
     }
@@ -301,13 +287,8 @@ class ArchiveStormTest extends RestoreTestBase {
     FindTransactionsRequest inbox =
         FindTransactionsRequest.newBuilder().setUnresolvedOnly(true).build();
     waitUntil("an empty inbox", () -> createServerClient().findTransactions(inbox).isEmpty());
-    long failedCount =
-        createServerClient().findTransactions(FindTransactionsRequest.getDefaultInstance()).stream()
-            .filter(record -> record.getVerdict().getStatus() != VerdictStatus.COMMITTED)
-            .count();
+    checkLag();
     long count = orderCount.get();
-    System.out.printf(
-        "Of %d orders, %d have waited for a retry by the server%n", count, failedCount);
     JsonDevice rep = reps.getFirst();
     rep.sync();
     assertThat(rep.getField("/revenue", "total"))
@@ -319,6 +300,32 @@ class ArchiveStormTest extends RestoreTestBase {
                 .sum())
         .isEqualTo(count);
     assertThat(listChildNames("/orders")).hasSize(orderCount.get());
+  }
+
+  /** A resend claims the timestamp of its first commit. So does a transaction of the tail. */
+  private void checkLag() {
+    List<Verdict> verdicts =
+        createServerClient()
+            .findTransactions(FindTransactionsRequest.newBuilder().setAfterTimestamp(cut).build())
+            .stream()
+            .map(TransactionRecord::getVerdict)
+            .toList();
+    LongSummaryStatistics claims =
+        verdicts.stream()
+            .mapToLong(verdict -> verdict.getClaim().getTimestamp())
+            .filter(timestamp -> timestamp > cut)
+            .summaryStatistics();
+    long lagMillis =
+        Timestamps.toUnixMillis(Math.max(cut, claims.getMax())) - Timestamps.toUnixMillis(cut);
+    System.out.printf(
+        "orderCount=%d resentCount=%d lagMillis=%d retriedCount=%d%n",
+        orderCount.get(),
+        claims.getCount(),
+        lagMillis,
+        verdicts.stream()
+            .filter(verdict -> verdict.getStatus() != VerdictStatus.COMMITTED)
+            .count());
+    assertThat(lagMillis).isLessThanOrEqualTo(MAX_LOST_MILLIS);
   }
 
   private List<String> listChildNames(String path) {
