@@ -2,8 +2,8 @@
 
 ## The problem
 
-A backup was a day old, so devices were the redo log, and imports, JSON transactions and revocations had none. The archive's write side
-is in [archive.md](archive.md). This file covers its store, its bases and reading it back. The first design came from reading the code.
+A backup was a day old, so devices were the redo log, and imports, JSON transactions and revocations had none. This file covers the archive's
+store, its bases and reading it back. The first design came from reading the code.
 The sections say where we left it.
 
 ## The object store
@@ -68,4 +68,20 @@ The retention does not delete the lists of revocations within a live epoch. A di
 
 ## Results
 
-RESULTS
+`ArchiveStormTest` with `-Dnomadtree.stormDevices=24 -Dnomadtree.stormOrders=4000`, on 12 cores of a machine with a load of 70 to 180, and a directory as the store.
+Each run destroys the cluster twice. Its orders only insert and add, so it shows nothing about conflicts.
+
+| Run | Orders | Resent or in the tail | Last of those after the cut | Waited |
+|---|---|---|---|---|
+| 1 | 9,930 | 30, 0 | 24 ms, 0 ms | 0 |
+| 2 | 10,060 | 30, 20 | 45 ms, 27 ms | 0 |
+| 3 | 9,520 | 11, 220 | 170 ms, 334 ms | 0 |
+
+The test first took the lag from the verdicts that syncs had returned, and measured 0 six times: an interrupted sync had not returned its verdicts. It now uses the claims.
+Its first complete run lost an import, which did not yet wait for the archive.
+
+`ArchiveScenario` passed 1,000 seeds with three restores each. Three mutations survived its first 25 seeds: trusting batch numbers, and applying a late page of the base or of the log.
+Each has a script in `ArchiveRestoreScriptTest` now. The first needs a source whose batch numbers are above the target's from the first addition on.
+
+Decryption ran at 35 to 52 MiB/s on one thread of that machine in a fresh JVM, probably because a call for each MiB never makes the JIT compile the cipher's intrinsics.
+A restore reads everything twice, and applies one page of the log at a time. Neither has been tuned, or measured on a large archive.
