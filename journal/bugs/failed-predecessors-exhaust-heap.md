@@ -1,6 +1,7 @@
-# Refused predecessors exhaust the heap (open)
+# Refused predecessors exhaust the heap
 
-Found by a model's testing of the core, with `failed_predecessors_exhaust_heap.py`.
+Found by a model's testing of the core, with `failed_predecessors_exhaust_heap.py`. Fixed in 0.4.0 by [summaries of predecessors](../read-memory.md), which replaced
+the attempt and the tests below.
 
 ## How it shows
 
@@ -26,7 +27,7 @@ so every lookup has the same result as before. Each figure is from one run, on o
 The decoded operations, and an entry for each in the indexes, remain. So the heap still grows with the outbox, and the time with its square.
 An evaluation that asks for a node of every refused predecessor saves nothing, and makes one more pass over their operations. That case was not measured.
 
-## Why it is open
+## Why it stayed open in 0.3.0
 
 Omitting the operations of failed predecessors that are not pending would help this script, but no real outbox, in which they are pending.
 The search for dependencies reads those, so a fix needs a stored index of the facts that they name. A limit would turn refusals that can be retried with

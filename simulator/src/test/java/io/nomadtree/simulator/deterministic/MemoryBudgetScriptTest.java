@@ -17,6 +17,8 @@ import io.nomadtree.protocol.SyncRequest;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.TransactionRecord;
 import io.nomadtree.server.proto.RpcMessage;
+import io.nomadtree.server.proto.ShardRequest;
+import io.nomadtree.server.proto.ShardResponse;
 import io.nomadtree.server.retention.RetentionPolicy;
 import io.nomadtree.server.rpc.Futures;
 import io.nomadtree.server.simulation.MemoryObjectStore;
@@ -25,6 +27,7 @@ import io.nomadtree.server.simulation.Simulation;
 import io.nomadtree.server.sync.SyncInput;
 import java.util.ArrayList;
 import java.util.Base64;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntSupplier;
@@ -117,6 +120,29 @@ class MemoryBudgetScriptTest {
       }
     }
     assertThat(largeCallCount).isEqualTo(16);
+  }
+
+  @Test
+  void fanOutLoadsOnlyTheResponsesThatFillItsPage() {
+    uploadTexts(SHARD_COUNT);
+    ShardRequest.Builder find =
+        ShardRequest.newBuilder()
+            .setFind(FindTransactionsRequest.newBuilder().setMaxRecordCount(1));
+
+    List<ShardResponse> responses =
+        cluster.call(
+            (node, _) ->
+                node.getReadServices()
+                    .runBudgeted(
+                        calls ->
+                            calls.callPrefix(
+                                calls.router().getShardMap().shards(),
+                                Collections.nCopies(SHARD_COUNT, find),
+                                2 * TEXT_BYTES)));
+
+    assertThat(responses)
+        .flatMap(response -> listTransactions(response.getFind()))
+        .isEqualTo(transactions.subList(0, 2));
   }
 
   @Test
