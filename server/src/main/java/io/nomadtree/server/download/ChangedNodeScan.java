@@ -33,10 +33,12 @@ import java.util.stream.Collectors;
 public final class ChangedNodeScan {
   private static final int PAGE_BYTES = 256 << 10;
 
-  /** Of the pages of all shards in one round, before compression. */
-  private static final int MAX_ROUND_BYTES = 2 << 20;
+  /** Of the compressed pages in one round. The tasks of further shards wait for the next one. */
+  private static final int MAX_ROUND_BYTES = 1 << 20;
 
   private static final int MAX_TASKS_PER_ROUND = 2048;
+
+  private record RoundResult(List<ShardResponse> responses, List<ScanTask> omittedTasks) {}
 
   private final ReadServices services;
   private final ScanRequest template;
@@ -76,7 +78,8 @@ public final class ChangedNodeScan {
           changes.getNodesList().forEach(node -> consumer.accept(NodeId.of(node.getId())));
           changes.getUpdatesList().forEach(update -> consumer.accept(NodeId.of(update.getId())));
         };
-    ScanRequest.Builder template = ScanRequest.newBuilder().setSubject(subject);
+    ScanRequest.Builder template =
+        ScanRequest.newBuilder().setSubject(subject).setPageBytes(PAGE_BYTES);
     // A removal names only the top of a subtree, so a second scan walks it as it was.
     return new ChangedNodeScan(
             services, template.setFrom(from).setTo(to), List.of(task), addChanges)
@@ -104,11 +107,11 @@ public final class ChangedNodeScan {
           return services
               .runBudgeted(
                   calls -> calls.router().route(shardMap -> sendTasks(calls, round, shardMap)))
-              .thenApplyAsync(this::addResponses, executor);
+              .thenApplyAsync(this::addResult, executor);
         });
   }
 
-  private CompletableFuture<List<ShardResponse>> sendTasks(
+  private CompletableFuture<RoundResult> sendTasks(
       BudgetedCalls calls, List<ScanTask> round, ShardMap shardMap) {
     Map<Integer, List<ScanTask>> tasksByShard =
         round.stream()
@@ -117,24 +120,32 @@ public final class ChangedNodeScan {
                     task -> shardMap.getShardId(task.node().placementKey()),
                     TreeMap::new,
                     Collectors.toList()));
-    int pageBytes = Math.min(PAGE_BYTES, MAX_ROUND_BYTES / Math.max(1, tasksByShard.size()));
-    List<CompletableFuture<ShardResponse>> responses = new ArrayList<>();
+    List<BudgetedCalls.Call> scans = new ArrayList<>();
     tasksByShard.forEach(
         (shardId, shardTasks) -> {
-          ScanRequest.Builder scan =
-              template.toBuilder().setTasks(ScanTask.encode(shardTasks)).setPageBytes(pageBytes);
-          responses.add(
-              calls.call(
+          ScanRequest.Builder scan = template.toBuilder().setTasks(ScanTask.encode(shardTasks));
+          scans.add(
+              new BudgetedCalls.Call(
                   shardMap.getShard(shardId),
                   ShardRequest.newBuilder().setScan(scan),
-                  pageBytes + scan.getTasks().size()));
+                  BudgetedCalls.USUAL_RESPONSE_BYTES));
         });
-    return Futures.collect(responses);
+    return calls
+        .callPrefix(scans, MAX_ROUND_BYTES)
+        .thenApply(
+            responses ->
+                new RoundResult(
+                    responses,
+                    tasksByShard.values().stream()
+                        .skip(responses.size())
+                        .flatMap(List::stream)
+                        .toList()));
   }
 
   /** Returns whether tasks remain. */
-  private boolean addResponses(List<ShardResponse> responses) {
-    for (ShardResponse response : responses) {
+  private boolean addResult(RoundResult result) {
+    result.omittedTasks.reversed().forEach(tasks::addFirst);
+    for (ShardResponse response : result.responses) {
       response.getScan().getChunksList().forEach(chunk -> consumer.accept(Chunks.decode(chunk)));
       ScanTask.decode(response.getScan().getRemainingTasks()).reversed().forEach(tasks::addFirst);
     }

@@ -113,10 +113,7 @@ public final class InspectionService {
       case HISTORY -> {
         HistoryQuery query = request.getHistory();
         yield readVersions(
-                query.getTo(),
-                List.of(query.getNode()),
-                NodeComparer.MAX_PAGE_BYTES,
-                reader -> reader.readHistory(query))
+                query.getTo(), List.of(query.getNode()), reader -> reader.readHistory(query))
             .thenComposeAsync(this::leaseNextPage, leadership.getExecutor())
             .thenApply(response::setNodeChanges);
       }
@@ -124,19 +121,13 @@ public final class InspectionService {
         ComparisonQuery query = request.getComparison();
         CompletableFuture<Void> leased = gate.requireLease(query.getFrom());
         yield readVersions(
-                query.getTo(),
-                query.getNodesList(),
-                NodeComparer.MAX_PAGE_BYTES,
-                reader -> reader.compareNodes(query))
+                query.getTo(), query.getNodesList(), reader -> reader.compareNodes(query))
             .thenCombine(leased, (changes, _) -> response.setNodeChanges(changes));
       }
       case CHILDREN -> {
         ChildQuery query = request.getChildren();
         yield readVersions(
-                query.getTimestamp(),
-                query.getParentsList(),
-                query.getSerializedSize(),
-                reader -> reader.findChildren(query))
+                query.getTimestamp(), query.getParentsList(), reader -> reader.findChildren(query))
             .thenApply(response::setChildren);
       }
       case TRANSACTION ->
@@ -229,9 +220,8 @@ public final class InspectionService {
         .thenApply(_ -> leadership.getState().getRules().getStored());
   }
 
-  /** It reserves the heap of a result of {@code maxBytes} only while {@code read} runs. */
   private <T> CompletableFuture<T> readVersions(
-      long timestamp, List<ByteString> nodes, long maxBytes, Function<VersionReader, T> read) {
+      long timestamp, List<ByteString> nodes, Function<VersionReader, T> read) {
     Set<Long> partitions = new HashSet<>();
     nodes.forEach(node -> partitions.add(NodeId.of(node).placementKey()));
     return gate.admit(timestamp, partitions.stream().mapToLong(Long::longValue).toArray())
@@ -239,10 +229,9 @@ public final class InspectionService {
             _ ->
                 readOnBulkPool(
                     memory -> {
-                      memory.addBytes(MemoryBudget.estimateParsedBytes(maxBytes));
                       ShardState state = leadership.getState();
                       try (TreeReader reader = state.getTree().openReader()) {
-                        return read.apply(new VersionReader(state, reader));
+                        return read.apply(new VersionReader(state, reader, memory));
                       }
                     }));
   }

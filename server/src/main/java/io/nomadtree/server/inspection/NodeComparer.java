@@ -4,6 +4,8 @@ import io.nomadtree.core.NodeId;
 import io.nomadtree.protocol.Field;
 import io.nomadtree.protocol.Node;
 import io.nomadtree.server.proto.NodeChange;
+import io.nomadtree.server.runtime.MemoryAccount;
+import io.nomadtree.server.runtime.MemoryBudget;
 import io.nomadtree.server.tree.Header;
 import io.nomadtree.server.tree.NodeReader;
 import io.nomadtree.server.tree.TreeReader;
@@ -14,7 +16,7 @@ import java.util.stream.Stream;
 
 /** Reads nodes at two timestamps, for one page of a history or comparison. Not thread-safe. */
 final class NodeComparer {
-  static final int MAX_PAGE_BYTES = 4 << 20;
+  private static final int MAX_PAGE_BYTES = 4 << 20;
 
   /** A change ends at this size, and the next page continues it. */
   private static final int MAX_CHANGE_BYTES = 16 << 20;
@@ -29,11 +31,14 @@ final class NodeComparer {
       new NodeReader.Part(Node.getDefaultInstance(), "");
 
   private final TreeReader reader;
+  private final MemoryAccount memory;
   private final boolean includesUnchangedFields;
   private long readBytes;
   private long resultBytes;
 
-  NodeComparer(TreeReader reader, boolean includesUnchangedFields) {
+  /** The size of a part is known once it is read, so {@code memory} can be one part behind. */
+  NodeComparer(TreeReader reader, MemoryAccount memory, boolean includesUnchangedFields) {
+    this.memory = memory;
     this.reader = reader;
     this.includesUnchangedFields = includesUnchangedFields;
   }
@@ -105,6 +110,7 @@ final class NodeComparer {
       selected = node.toBuilder().clearFields().addAllFields(fields).build();
     }
     resultBytes += selected.getSerializedSize();
+    memory.addBytes(MemoryBudget.estimateParsedBytes(selected.getSerializedSize()));
     return selected;
   }
 }

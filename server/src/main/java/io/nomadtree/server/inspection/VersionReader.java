@@ -10,6 +10,7 @@ import io.nomadtree.server.proto.NodeChange;
 import io.nomadtree.server.proto.NodeChanges;
 import io.nomadtree.server.proto.StoredFieldVersion;
 import io.nomadtree.server.proto.StoredWriter;
+import io.nomadtree.server.runtime.MemoryAccount;
 import io.nomadtree.server.shard.ShardState;
 import io.nomadtree.server.tree.Cell;
 import io.nomadtree.server.tree.Edge;
@@ -26,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * Reads the versions of nodes on one shard, at timestamps that the read gate has admitted. For one
  * thread at a time.
  */
-record VersionReader(ShardState state, TreeReader reader) {
+record VersionReader(ShardState state, TreeReader reader, MemoryAccount memory) {
   private static final int MAX_REFERENCE_SOURCE_COUNT = 10_000;
 
   /** A write to the node's existence and position, which has a {@code writer}, or to a field. */
@@ -76,7 +77,7 @@ record VersionReader(ShardState state, TreeReader reader) {
 
   private NodeChanges readChanges(ComparisonQuery query) {
     NodeChanges.Builder result = NodeChanges.newBuilder();
-    NodeComparer comparer = new NodeComparer(reader, query.getIncludesUnchangedFields());
+    NodeComparer comparer = new NodeComparer(reader, memory, query.getIncludesUnchangedFields());
     if (!query.getOnlyField().isEmpty()) {
       Cell cell = new Cell(NodeId.of(query.getNodes(0)), query.getOnlyField());
       result
@@ -128,7 +129,7 @@ record VersionReader(ShardState state, TreeReader reader) {
     NodeChanges.Builder result =
         NodeChanges.newBuilder().setHorizon(state.getCounters().getHorizon());
     PriorityQueue<Write> writes = listLatestWrites(node, query.getTo());
-    NodeComparer comparer = new NodeComparer(reader, /* includesUnchangedFields= */ false);
+    NodeComparer comparer = new NodeComparer(reader, memory, /* includesUnchangedFields= */ false);
     long lastTimestamp = query.getTo() + 1;
     while (!writes.isEmpty() && writes.peek().timestamp > result.getHorizon()) {
       Write write = writes.remove();

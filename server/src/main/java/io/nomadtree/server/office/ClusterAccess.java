@@ -38,6 +38,7 @@ import io.nomadtree.server.shard.TransactionStore;
 import io.nomadtree.server.sync.NodeService;
 import io.nomadtree.server.sync.SyncInput;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -75,6 +76,8 @@ record ClusterAccess(
     LongConsumer memoryReserver) {
   /** Of the answers to one round of comparisons, besides the last answer. */
   private static final int MAX_COMPARISON_BYTES = 4 << 20;
+
+  private static final int USUAL_CHANGE_BYTES = 512;
 
   static <T> T await(CompletableFuture<T> future) {
     try {
@@ -331,13 +334,18 @@ record ClusterAccess(
                           LinkedHashMap::new,
                           Collectors.toList()));
           List<List<NodeId>> groups = List.copyOf(nodesByShard.values());
-          List<ShardRequest.Builder> requests =
-              groups.stream()
-                  .map(createQuery)
-                  .map(query -> wrapRequest(InspectionRequest.newBuilder().setComparison(query)))
-                  .toList();
+          List<BudgetedCalls.Call> comparisons = new ArrayList<>();
+          nodesByShard.forEach(
+              (shard, group) ->
+                  comparisons.add(
+                      new BudgetedCalls.Call(
+                          shard,
+                          wrapRequest(
+                              InspectionRequest.newBuilder()
+                                  .setComparison(createQuery.apply(group))),
+                          USUAL_CHANGE_BYTES * (group.size() + 4L))));
           return calls
-              .callPrefix(List.copyOf(nodesByShard.keySet()), requests, MAX_COMPARISON_BYTES)
+              .callPrefix(comparisons, MAX_COMPARISON_BYTES)
               .thenApply(
                   responses -> {
                     Map<NodeId, NodeChange> changesByNode = new HashMap<>();

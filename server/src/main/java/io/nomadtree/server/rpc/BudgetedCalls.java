@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * The calls of one read to shards, which reserve the heap of each response before they are sent. A
@@ -19,7 +20,11 @@ public record BudgetedCalls(ShardRouter router, MemoryAccount memory) {
   /** Most responses of unknown size are smaller, and a read of this size never waits. */
   public static final int USUAL_RESPONSE_BYTES = 60 << 10;
 
-  private static final int MAX_FOLDED_CALL_COUNT = 8;
+  /** For calls with large responses. */
+  private static final int MAX_CONCURRENT_CALL_COUNT = 16;
+
+  /** A request to one shard, whose response usually has up to {@code expectedBytes}. */
+  public record Call(ShardMap.Shard shard, ShardRequest.Builder request, long expectedBytes) {}
 
   /** Replaces {@code response} by its size if that exceeds the limit in {@code request}. */
   public static ShardResponse limitResponse(ShardRequest request, ShardResponse response) {
@@ -51,9 +56,9 @@ public record BudgetedCalls(ShardRouter router, MemoryAccount memory) {
       long expectedBytes,
       Consumer<ShardResponse> consumer) {
     CompletableFuture<Void> done = CompletableFuture.completedFuture(null);
-    for (int first = 0; first < shards.size(); first += MAX_FOLDED_CALL_COUNT) {
+    for (int first = 0; first < shards.size(); first += MAX_CONCURRENT_CALL_COUNT) {
       List<ShardMap.Shard> batch =
-          shards.subList(first, Math.min(shards.size(), first + MAX_FOLDED_CALL_COUNT));
+          shards.subList(first, Math.min(shards.size(), first + MAX_CONCURRENT_CALL_COUNT));
       done =
           done.thenCompose(
                   _ ->
@@ -71,36 +76,41 @@ public record BudgetedCalls(ShardRouter router, MemoryAccount memory) {
   }
 
   /**
-   * Calls all of {@code shards} at once, each with its request, and completes with the responses of
-   * the first ones. Those have about {@code maxBytes} in all, and are at least one.
+   * Makes {@code calls} a few at a time, and completes with the responses of the first ones, which
+   * have about {@code maxBytes} in all. It omits no call unless they have.
    */
-  public CompletableFuture<List<ShardResponse>> callPrefix(
-      List<ShardMap.Shard> shards, List<ShardRequest.Builder> requests, long maxBytes) {
-    long shareBytes = maxBytes / 4 / shards.size() + 1;
+  public CompletableFuture<List<ShardResponse>> callPrefix(List<Call> calls, long maxBytes) {
+    List<Call> batch = calls.subList(0, Math.min(calls.size(), MAX_CONCURRENT_CALL_COUNT));
     List<CompletableFuture<ShardResponse>> probes = new ArrayList<>();
-    for (int i = 0; i < shards.size(); i++) {
-      ShardMap.Shard shard = shards.get(i);
-      probes.add(callOnce(limited -> router.call(shard, limited), requests.get(i), shareBytes));
+    for (Call call : batch) {
+      probes.add(
+          callOnce(limited -> router.call(call.shard, limited), call.request, call.expectedBytes));
     }
     return Futures.collect(probes)
         .thenCompose(
             responses -> {
               List<CompletableFuture<ShardResponse>> prefix = new ArrayList<>();
-              long byteCount = 0;
-              for (int i = 0; i < responses.size() && byteCount < maxBytes; i++) {
+              long freeBytes = maxBytes;
+              for (int i = 0; i < batch.size() && freeBytes > 0; i++) {
                 ShardResponse response = responses.get(i);
-                byteCount += response.getRequiredBytes();
+                freeBytes -= response.getRequiredBytes() + response.getSerializedSize();
                 prefix.add(
                     response.hasRequiredBytes()
-                        ? call(shards.get(i), requests.get(i), addSlack(response))
+                        ? call(batch.get(i).shard, batch.get(i).request, addSlack(response))
                         : probes.get(i));
               }
-              return Futures.collect(prefix);
+              List<Call> rest = calls.subList(batch.size(), calls.size());
+              return freeBytes <= 0 || rest.isEmpty()
+                  ? Futures.collect(prefix)
+                  : Futures.collect(prefix)
+                      .thenCombine(
+                          callPrefix(rest, freeBytes),
+                          (first, later) -> Stream.concat(first.stream(), later.stream()).toList());
             });
   }
 
   /** Removes a response that the read no longer holds from its account. */
-  public void releaseResponse(ShardResponse response) {
+  private void releaseResponse(ShardResponse response) {
     memory.subtractBytes(MemoryBudget.estimateParsedBytes(response.getSerializedSize()));
   }
 

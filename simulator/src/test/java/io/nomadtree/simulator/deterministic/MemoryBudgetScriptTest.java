@@ -20,6 +20,7 @@ import io.nomadtree.server.proto.RpcMessage;
 import io.nomadtree.server.proto.ShardRequest;
 import io.nomadtree.server.proto.ShardResponse;
 import io.nomadtree.server.retention.RetentionPolicy;
+import io.nomadtree.server.rpc.BudgetedCalls;
 import io.nomadtree.server.rpc.Futures;
 import io.nomadtree.server.simulation.MemoryObjectStore;
 import io.nomadtree.server.simulation.SimulatedNode;
@@ -27,7 +28,6 @@ import io.nomadtree.server.simulation.Simulation;
 import io.nomadtree.server.sync.SyncInput;
 import java.util.ArrayList;
 import java.util.Base64;
-import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntSupplier;
@@ -136,13 +136,14 @@ class MemoryBudgetScriptTest {
                     .runBudgeted(
                         calls ->
                             calls.callPrefix(
-                                calls.router().getShardMap().shards(),
-                                Collections.nCopies(SHARD_COUNT, find),
-                                2 * TEXT_BYTES)));
+                                calls.router().getShardMap().shards().stream()
+                                    .map(shard -> new BudgetedCalls.Call(shard, find, 1000))
+                                    .toList(),
+                                18 * TEXT_BYTES)));
 
     assertThat(responses)
         .flatMap(response -> listTransactions(response.getFind()))
-        .isEqualTo(transactions.subList(0, 2));
+        .isEqualTo(transactions.subList(0, 18));
   }
 
   @Test
