@@ -36,7 +36,6 @@ import java.util.List;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 import java.util.function.ToLongFunction;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -101,16 +100,19 @@ public final class TransactionFinder {
   /** Returns the first page of matches. Without operations, each transaction is only its head. */
   public FindTransactionsResponse findRecords(boolean includesOperations) {
     List<TransactionRecord> records = new ArrayList<>();
-    Predicate<Match> collector = match -> records.add(loadRecord(match, includesOperations));
     FindTransactionsResponse.Builder page = FindTransactionsResponse.newBuilder();
     if (request.hasTransaction()) {
-      Stream.ofNullable(findMatch(request.getTransaction())).forEach(collector::test);
-      return page.addAllRecords(records).build();
+      Match match = findMatch(request.getTransaction());
+      return (match == null ? page : page.addRecords(loadRecord(match, includesOperations)))
+          .build();
     }
     TransactionKeys keys = findKeys();
     List<Long> timestamps = keys.getTimestampsList();
     if (!timestamps.isEmpty()) {
-      visitMatches(Collections.min(timestamps) - 1, Collections.max(timestamps) + 1, collector);
+      visitMatches(
+          Collections.min(timestamps) - 1,
+          Collections.max(timestamps) + 1,
+          match -> records.add(loadRecord(match, includesOperations)));
     }
     if (records.isEmpty() && keys.getHasMore()) {
       // They were resolved between the two passes.
