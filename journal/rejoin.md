@@ -62,3 +62,5 @@ The override continues with the answers so far, and skips 1,000 terms, to pass t
 members may have used. A member that returns can then hold committed entries that the group gave up.
 MicroRaft would acknowledge them as matching. So each append carries the index at which its term
 began, and a follower whose committed entries contradict it quarantines its state.
+
+Release 0.4.0 [replaced the override with a restore, and added vouching](lost-majority.md).

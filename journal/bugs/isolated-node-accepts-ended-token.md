@@ -1,4 +1,4 @@
-# Open: an isolated node accepts a token whose ending it missed
+# An isolated node accepts a token whose ending it missed
 
 Found by a model's reading. It remains after the fix in k6-ended-token-after-restart.md.
 
@@ -33,3 +33,5 @@ node has the same input for both tokens, so no rule passes both tests.
 `RevocationTest.rejectsEndedTokenOnIsolatedNodeThatMissedTheEnding` is expected to fail.
 
 A second model's review found that the proof holds while a token alone opens these routes. A second credential, such as access to the node's files, would break the programs of 0.2.0.
+
+Since 0.4.0, the routes that change a node or read its data [also need the cluster key](../lost-majority.md#founding-tokens-and-clocks).

@@ -86,3 +86,5 @@ The systemd unit has the same command. A supervisor uses one command for every s
 
 A file from `cluster init` that the first start consumes cannot replace the option, because the unused copy has it too. A separate command against
 the running nodes would avoid the last row, but not the first. By the argument above, any exact fix makes the documented first start wait.
+
+Release 0.4.0 [has that separate command](../lost-majority.md#founding-tokens-and-clocks), and the expected failure passes.

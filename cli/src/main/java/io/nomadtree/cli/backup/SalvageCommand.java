@@ -102,7 +102,7 @@ public final class SalvageCommand implements Callable<Integer> {
   /** Throws unless the cluster needs a salvage. */
   private Map<Integer, String> listRunningNodes(AdminClient client) throws IOException {
     ClusterStatus status = client.getStatusAfterLeaderChanges().checkHasAnswer();
-    if (status.listGroups().stream().allMatch(SalvageCommand::isServing)) {
+    if (status.listGroups().stream().allMatch(shard -> shard.leaderNodeId() != null)) {
       throw new IOException("every shard has a leader, so 'nomadtree backup' works");
     }
     if (status.archive().location() != null && !usesOnlyReplicas) {
@@ -119,15 +119,6 @@ public final class SalvageCommand implements Callable<Integer> {
       }
     }
     return urlsByNodeId;
-  }
-
-  /** A leader waits if an earlier release has left its shard in the middle of a force-rejoin. */
-  private static boolean isServing(ClusterStatus.Shard shard) {
-    return shard.replicas().stream()
-        .anyMatch(
-            replica ->
-                Objects.equals(replica.nodeId(), shard.leaderNodeId())
-                    && replica.waitingFor() == null);
   }
 
   /** Returns null if the replicas give a later cut than the backup of {@code --base}. */

@@ -22,6 +22,7 @@ import io.nomadtree.server.rpc.KeyRange;
 import io.nomadtree.server.shard.Completeness;
 import io.nomadtree.server.shard.Epochs;
 import io.nomadtree.server.shard.ShardKeys;
+import io.nomadtree.server.shard.StoredOverride;
 import io.nomadtree.server.shard.TransactionStore;
 import io.nomadtree.server.split.ShardRanges;
 import io.nomadtree.server.storage.KeyValueStore;
@@ -91,7 +92,7 @@ public record SalvageService(
         .setCompleteThrough(Completeness.computeCompleteThrough(view.store(), view.term()))
         .setCounters(Completeness.loadCounters(view.store()))
         .setEpochState(Epochs.load(view.store()).getState())
-        .setIsIntact(view.isIntact())
+        .setIsIntact(view.isIntact() && !StoredOverride.isUnfinished(view.store(), view.term()))
         .setTimeline(
             Objects.requireNonNullElse(
                 Messages.load(TimeCorrections.parser(), view.store(), ShardKeys.getTimelineKey()),

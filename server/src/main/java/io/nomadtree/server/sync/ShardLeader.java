@@ -215,7 +215,7 @@ final class ShardLeader {
       status.setArchive(archive);
     }
     if (hasUnfinishedOverride) {
-      status.setWaitingFor(StoredOverride.REMEDY);
+      status.setServing(false).setWaitingFor(StoredOverride.REMEDY);
     }
     devices.describe(status);
     status.setAwaitsRestore(backups.awaitsRestore());

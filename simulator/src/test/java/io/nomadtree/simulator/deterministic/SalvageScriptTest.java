@@ -292,11 +292,17 @@ class SalvageScriptTest extends ScriptedTestBase {
     ReadRequest read = ReadRequest.newBuilder().setPath("/lost").build();
     assertThatThrownBy(() -> cluster.call((node, principal) -> node.read(principal, read)))
         .hasMessageContaining("cluster salvage");
+    assertThat(cluster.getReplicas())
+        .filteredOn(replica -> replica.getShardId() == LOST_SHARD_ID)
+        .noneMatch(ReplicaStatus::getServing);
 
     TailOperator.Salvaged salvaged = TailOperator.salvageCluster(cluster, /* base= */ null);
     restore(salvaged);
 
     assertThat(salvaged.plan().getCut()).isEqualTo(completeThrough);
+    assertThat(salvaged.plan().sources())
+        .extracting(SalvagePlan.Source::hasMajority)
+        .containsExactly(true, false, true);
     assertStocks(8);
   }
 
