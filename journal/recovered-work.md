@@ -30,7 +30,7 @@ A stamp's stored form omits the home key and sequence where they equal the write
 - **"Unchanged" is safe whenever the base is at or below the cut.** It is not, if an acknowledged move out of a subtree now waits: the chain does not count it as pending,
   and the following delete would discard the child. So such a predecessor loses the view.
 - **The claimed timestamp tells which cut lost it.** The scan for successors began at the highest cut below the claim. If the next epoch's clocks start lower, that is the second cut, and a
-  successor from the second backup was missed. The scan now also goes back to the cut of the work's epoch.
+  successor from the second backup was missed. The scan now begins at the cut of the work's epoch.
 - **A dismissal needs no order.** One that was pending at the restore ended a resent retry that waited, so acknowledged work was in no inbox. The first fix compared only the dismissal's base
   with the waiting verdict. That stopped the office's new dismissals too, because an office device lists the inbox beyond its base.
 - **Forwarding needs only clause 4.** Lost work had reopened a merged ensured node, and an addition to it returned first and followed the old merge to another account. 0.3.0 had a rule with
@@ -59,9 +59,11 @@ the worst case: an archive keeps the office's JSON transactions.
 |---|---|---|---|---|---|
 | 40, 5 | 1,000, with ample stock; the office picks any alike | 5,000 | 0 | 0 | 11 of 400 |
 | 40, 50 | 200, with scarce stock | 50,000 | 0 | 11.7% | 843 of 4,000 |
+| 150, 1 | The same | 3,750 | 0 | 24.2% | 67 of 300 |
 
 The first row was too easy, and was replaced by the second. An order seldom waits because a count that followed it waits first: its observed value lacks that order. But a count that waits
-withholds its restock, and that is where the new fallbacks come from. To repeat a row, run the test with `-Dnomadtree.repCount` and `-Dnomadtree.runCount`.
+withholds its restock, and that is where the new fallbacks come from. In the last row, 1,160 orders were waiting once all devices had returned, and the server's retries then committed all of them. A run with 300 reps read the devices while those retries were
+under way, and so gave no result. To repeat a row, run the test with `-Dnomadtree.repCount` and `-Dnomadtree.runCount`.
 
 ## Operations of earlier SDKs
 

@@ -24,11 +24,15 @@ public record RecoveredWork(Claim claim, Stamp stamp, long successorBound, boole
     long bound = stamp.getSequence();
     // In the exact order, each write so far had also preceded this work when it last committed.
     if (claim.getTimestamp() != 0 && !isExactOrder) {
-      // The epoch tells the cut also if later epochs have lower timestamps than the first commit.
-      long cut = Math.max(epochs.getSharedThrough(epoch), epochs.findCutBelow(0));
-      bound = Math.min(bound, Math.min(cut, epochs.findCutBelow(claim.getTimestamp())));
+      // Work that was made before its store's first sync has no epoch. An unknown epoch shares
+      // nothing, but no stamp is at or below the lowest cut.
+      long cut =
+          epochs.isCurrent(epoch)
+              ? epochs.findCutBelow(claim.getTimestamp())
+              : Math.max(epochs.getSharedThrough(epoch), epochs.findCutBelow(0));
+      bound = Math.min(bound, cut);
     }
-    return new RecoveredWork(claim, stamp, bound, isExactOrder);
+return new RecoveredWork(claim, stamp, bound, isExactOrder);
   }
 
   public boolean isResend() {

@@ -97,11 +97,14 @@ final class ResentOrderRateTest {
       List<SimulatedDevice> returning = new ArrayList<>(fleet.getDevices());
       Collections.shuffle(returning, random);
       returning.forEach(this::sync);
-      next.runFor(RETRY_MILLIS);
-      returning.forEach(this::sync);
+      int waitingCount = countWaitingOrders();
+      for (int previous = -1; waitingCount != previous; waitingCount = countWaitingOrders()) {
+        previous = waitingCount;
+        next.runFor(RETRY_MILLIS);
+        returning.forEach(this::sync);
+      }
 
-      int waitingCount = reps.stream().mapToInt(rep -> rep.getDevice().getRefusals().size()).sum();
-      long liveCount = orders.stream().filter(this::isLive).count();
+long liveCount = orders.stream().filter(this::isLive).count();
       assertThat(liveCount + waitingCount).as("committed or waiting").isEqualTo(orders.size());
       totals.orderCount += orders.size();
       totals.waitingCount += waitingCount;
@@ -217,6 +220,10 @@ final class ResentOrderRateTest {
       NodeId order = orders.get(random.nextInt(orders.size()));
       office.getDevice().transact(tx -> tx.set(order, "status", "shipped"));
       sync(office);
+    }
+
+    private int countWaitingOrders() {
+      return reps.stream().mapToInt(rep -> rep.getDevice().getRefusals().size()).sum();
     }
 
     private boolean isLive(NodeId node) {
