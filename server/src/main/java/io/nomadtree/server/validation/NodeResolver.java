@@ -14,14 +14,28 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Checks that the nodes that an operation names exist, are authorized and are live. */
 final class NodeResolver {
   /** One merge can apply several times on a path, and merges of reopened nodes can form a cycle. */
   private static final int MAX_MERGE_COUNT = 1000;
+
+  /** The way of one node through merges. */
+  private static final class MergePath {
+    final List<NodeId> visitedNodes = new ArrayList<>();
+
+    /** The visited nodes that have ended. */
+    final List<NodeId> passedNodes = new ArrayList<>();
+
+    /** The passed nodes that stood for the named node, and not for its ancestor. */
+    final List<NodeId> formerTargets = new ArrayList<>();
+  }
 
   private final TreeFacts tree;
   private final Chain chain;
@@ -31,7 +45,7 @@ final class NodeResolver {
   /** The ended nodes that the forwarding of each node of the current operation has passed. */
   private final Map<NodeId, List<NodeId>> pathsByNode = new HashMap<>(0);
 
-  /** The passed nodes that stood for a named node, and not for its ancestor. */
+  /** The {@link MergePath#formerTargets} of the current operation. */
   private final List<NodeId> formerTargets = new ArrayList<>(0);
 
   NodeResolver(TreeFacts tree, Chain chain, AccessCheck access, SuccessorGuard successors) {
@@ -136,9 +150,12 @@ final class NodeResolver {
 
       return node;
     }
-    List<NodeId> path = new ArrayList<>();
+    MergePath merges = new MergePath();
+    NodeId target = followMerges(node, merges);
+    merges.visitedNodes.forEach(successors::checkUse);
+    List<NodeId> path = merges.passedNodes;
     pathsByNode.put(node, path);
-    NodeId target = followMerges(node, path);
+    formerTargets.addAll(merges.formerTargets);
     if (target == null) {
       throw FailedGuard.ofEndedNode(node);
     }
@@ -192,13 +209,7 @@ final class NodeResolver {
    * ensured node counts as its parent.
    */
   private boolean hasArrivedSinceBase(NodeId target, List<NodeId> mergedNodes) {
-    List<NodeId> survivors = new ArrayList<>();
-    for (NodeId node : mergedNodes) {
-      Header end = findMerge(node);
-      if (end != null && end.mergedInto() != null) {
-        survivors.add(end.mergedInto());
-      }
-    }
+    Set<NodeId> survivors = listSurvivors(mergedNodes);
     NodeId current = target;
     while (current.isEnsured() && !survivors.contains(current)) {
       current = tree.getHeader(current).parent();
@@ -211,6 +222,23 @@ final class NodeResolver {
       current = atBase.parent();
     }
     return false;
+  }
+
+  /** The ID that a forwarded ensure asked for stands for the merges that forward its parent. */
+  private Set<NodeId> listSurvivors(List<NodeId> mergedNodes) {
+    Set<NodeId> survivors = new HashSet<>();
+    Set<NodeId> visited = new HashSet<>(mergedNodes);
+    for (Deque<NodeId> queue = new ArrayDeque<>(mergedNodes); !queue.isEmpty(); ) {
+      Header end = Objects.requireNonNull(findTombstone(queue.removeFirst()));
+      if (end.isForwarding()) {
+        MergePath parentPath = new MergePath();
+        var _ = followMerges(end.parent(), parentPath);
+        parentPath.passedNodes.stream().filter(visited::add).forEach(queue::addLast);
+      } else if (end.mergedInto() != null) {
+        survivors.add(end.mergedInto());
+      }
+    }
+    return survivors;
   }
 
   private boolean isInSubtree(@Nullable NodeId node, @Nullable NodeId root) {
@@ -234,10 +262,9 @@ final class NodeResolver {
   }
 
   /**
-   * Returns the live node at the same relative path as {@code start}, or null. Adds the ended nodes
-   * on the way to {@code passedNodes}.
+   * Returns the live node at the same relative path as {@code start}, or null. Fills {@code path}.
    */
-  private @Nullable NodeId followMerges(NodeId start, List<NodeId> passedNodes) {
+  private @Nullable NodeId followMerges(NodeId start, MergePath path) {
     Deque<String> names = new ArrayDeque<>();
     int mergeCount = 0;
     NodeId current = start;
@@ -246,7 +273,7 @@ final class NodeResolver {
         // This waits for a node that a commit has linked, and its shard has yet to create.
         tree.getHeader(current);
       }
-      successors.checkUse(current);
+      path.visitedNodes.add(current);
       Header end = findTombstone(current);
       if (end == null && names.isEmpty()) {
         return current;
@@ -255,9 +282,9 @@ final class NodeResolver {
         current = findHolder(current, names.removeFirst());
         continue;
       }
-      passedNodes.add(current);
+      path.passedNodes.add(current);
       if (names.isEmpty()) {
-        formerTargets.add(current);
+        path.formerTargets.add(current);
       }
 
       if (end.mergedInto() == null

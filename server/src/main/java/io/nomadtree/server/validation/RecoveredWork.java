@@ -32,7 +32,7 @@ public record RecoveredWork(Claim claim, Stamp stamp, long successorBound, boole
               : Math.max(epochs.getSharedThrough(epoch), epochs.findCutBelow(0));
       bound = Math.min(bound, cut);
     }
-return new RecoveredWork(claim, stamp, bound, isExactOrder);
+    return new RecoveredWork(claim, stamp, bound, isExactOrder);
   }
 
   public boolean isResend() {

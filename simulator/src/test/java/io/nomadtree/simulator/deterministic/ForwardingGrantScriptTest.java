@@ -103,6 +103,15 @@ class ForwardingGrantScriptTest extends ScriptedTestBase {
   }
 
   @Test
+  void forwardsAnOrderThroughTwoMergesToANewSurvivor() {
+    TransactionId order = queue(tx -> tx.insert(tx.ensure(acme, "orders"), "1", Map.of()));
+    commit(office, tx -> tx.merge(acme, bolt));
+    commit(office, tx -> tx.merge(bolt, tx.insert(east, "cole", Map.of())));
+
+    assertCommitted(order);
+  }
+
+  @Test
   void forwardsThroughEarlierMergeWithinTheSurvivor() {
     share(tx -> tx.merge(tx.insert(bolt, "contact", Map.of()), tx.insert(bolt, "buyer", Map.of())));
     TransactionId note = queue(tx -> tx.insert(contact, "note", Map.of()));

@@ -104,7 +104,7 @@ final class ResentOrderRateTest {
         returning.forEach(this::sync);
       }
 
-long liveCount = orders.stream().filter(this::isLive).count();
+      long liveCount = orders.stream().filter(this::isLive).count();
       assertThat(liveCount + waitingCount).as("committed or waiting").isEqualTo(orders.size());
       totals.orderCount += orders.size();
       totals.waitingCount += waitingCount;
