@@ -36,3 +36,5 @@ Three cases make a verdict at or below the cut part of the resend:
 - The automatic retries had a side effect: they told a device that had retried another store's work when that work was resolved. Without them, a script of the checker showed a clerk's waiting retry
   listed for ever, if the first attempt was on another shard. The node of the sync now asks that shard, for up to 100 first attempts.
 - A failed amendment was the latest attempt, so each further retry would have repeated the amendment. The SDKs now list the attempt that waits.
+- The cut is the first 64-bit field of an error. TypeScript's errors held that message in an enumerable property, so `JSON.stringify` of any server error threw on its bigint. A browser test showed it
+  only indirectly: Chromium could not return the rejection, and the call seemed to resolve. The property is private now.

@@ -370,3 +370,11 @@ test("online requests fail over, and time out with the last failure", async () =
   isOffline = true;
   await expect(server.resolvePath(path, { timeoutMillis: 200 })).rejects.toThrow(/no route/);
 });
+
+test("an error of the server can be logged as JSON", async () => {
+  const device = await openDevice({ token: "invalid" });
+
+  const error = await device.sync().catch((rejection: unknown) => rejection);
+
+  expect(JSON.parse(JSON.stringify(error))).toMatchObject({ code: "UNAUTHENTICATED" });
+});

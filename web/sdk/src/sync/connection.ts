@@ -32,11 +32,19 @@ export interface Call {
 
 /** A node's error reply. */
 export class ServerError extends NomadtreeError {
+  /** It has a bigint, which `JSON.stringify` of the error would reject. */
+  readonly #detail: ErrorDetail;
+
   constructor(
-    readonly detail: ErrorDetail,
+    detail: ErrorDetail,
     readonly retryAfterMillis = 0,
   ) {
     super(decodeErrorCode(detail), detail.message);
+    this.#detail = detail;
+  }
+
+  get detail(): ErrorDetail {
+    return this.#detail;
   }
 }
 
