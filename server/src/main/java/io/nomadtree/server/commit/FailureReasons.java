@@ -1,5 +1,6 @@
 package io.nomadtree.server.commit;
 
+import io.nomadtree.core.Claims;
 import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.GuardFailure;
@@ -41,6 +42,8 @@ public final class FailureReasons {
     return reason.isEmpty()
         || reason.equals(verdict.getError().getCode().name())
         || reason.equals(verdict.getGuardFailure().name())
+        // Work that had waited before a further restore has the error FAILED_BEFORE_RESTORE.
+        || (reason.equals(ErrorCode.BASE_LOST.name()) && Claims.isWaiting(verdict))
         || (reason.equals(DEPENDS_ON) && verdict.hasDependsOn());
   }
 }

@@ -5,6 +5,7 @@ import io.nomadtree.core.TransactionIds;
 import io.nomadtree.core.retry.DependencyRedirects;
 import io.nomadtree.core.retry.DependencyRedirects.Work;
 import io.nomadtree.protocol.EarlierAttempt;
+import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.FindTransactionsRequest;
 import io.nomadtree.protocol.FindTransactionsResponse;
 import io.nomadtree.protocol.GuardFailure;
@@ -377,6 +378,8 @@ public final class TransactionFinder {
       for (StoredTransaction retry; (retry = cursor.readNext()) != null; ) {
         Verdict verdict = retry.getVerdict();
         if (verdict.getTransaction().getHomeKey() == id.getHomeKey()
+            // No retry of an amendment of waiting work can commit.
+            && verdict.getError().getCode() != ErrorCode.AMENDMENT_REFUSED
             && (isPastResolve(verdict) || retry.getAuthor().equals(entry.getAuthor()))) {
           EarlierAttempt earlier =
               Resolutions.summarizeAttempt(

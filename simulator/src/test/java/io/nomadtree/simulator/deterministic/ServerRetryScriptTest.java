@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.nomadtree.client.Bounds;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Placement;
+import io.nomadtree.core.Resolutions;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.FindTransactionsRequest;
 import io.nomadtree.protocol.TransactionId;
@@ -186,6 +187,15 @@ class ServerRetryScriptTest extends ScriptedTestBase {
     assertWaitingAttempt(retry);
   }
 
+  @Test
+  void reasonBaseLostMatchesWorkWhoseWaitingVerdictAFurtherRestoreHasLost() {
+    TransactionId order = makeOrderWait();
+    restoreBackup(backup);
+    assertInvalid(order, ErrorCode.FAILED_BEFORE_RESTORE);
+
+    assertWaitingAttempt(order);
+  }
+
   private void assertWaitingAttempt(TransactionId expected) {
     FindTransactionsRequest request =
         FindTransactionsRequest.newBuilder().setUnresolvedOnly(true).setReason("BASE_LOST").build();
@@ -193,7 +203,7 @@ class ServerRetryScriptTest extends ScriptedTestBase {
             cluster
                 .call((node, operator) -> node.findTransactions(operator, request))
                 .getRecordsList())
-        .extracting(entry -> entry.getLatestAttempt().getTransaction().getId())
+        .extracting(entry -> Resolutions.getLatestAttempt(entry).getTransaction().getId())
         .containsExactly(expected);
   }
 

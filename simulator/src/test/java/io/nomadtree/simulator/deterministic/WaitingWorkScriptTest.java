@@ -8,6 +8,7 @@ import io.nomadtree.protocol.GuardFailure;
 import io.nomadtree.protocol.Operation;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.TransactionId;
+import io.nomadtree.protocol.TransactionRecord;
 import io.nomadtree.protocol.Verdict;
 import io.nomadtree.server.auth.Principal;
 import java.util.Map;
@@ -94,7 +95,7 @@ class WaitingWorkScriptTest extends ScriptedTestBase {
             });
 
     assertThat(verdict.getError().getCode()).isEqualTo(ErrorCode.AMENDMENT_REFUSED);
-    assertThat(listInbox()).hasSize(1);
+    assertThat(listInbox()).singleElement().returns(false, TransactionRecord::hasLatestAttempt);
   }
 
   @ParameterizedTest
