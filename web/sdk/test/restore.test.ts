@@ -31,6 +31,8 @@ async function createRestorableTree() {
 async function waitForRefusalCount(device: Device, count: number): Promise<void> {
   const countRefusals = () => syncDevice(device).then(() => device.getRefusals().length);
   await expect.poll(countRefusals).toBe(count);
+  // A sync can report a retry that committed after it had chosen its watermark.
+  await syncDevice(device);
 }
 
 test("resends only the lost work, once, and downloads only changes from a cursor below the cut", async () => {
