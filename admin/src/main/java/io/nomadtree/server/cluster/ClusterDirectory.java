@@ -343,6 +343,8 @@ public record ClusterDirectory(Path path) {
   }
 
   /** Its paths are relative to the node's directory. */
+  // NullAway does not read the annotation of a nested type from another module's class file.
+  @SuppressWarnings("NullAway")
   private static NodeConfiguration createConfiguration(
       ClusterLayout layout,
       Member member,

@@ -173,7 +173,7 @@ class LostMajorityScenarioTest {
           new ArrayList<>(cluster.getMap().getShards(1 + random.nextInt(2)).getVoterNodeIdsList());
       Collections.shuffle(nodeIds, random);
       if (random.nextBoolean()) {
-        cluster.setRaftFilter((targetNodeId, _) -> targetNodeId != nodeIds.getLast());
+        cluster.setRaftFilter((targetNodeId, _) -> !targetNodeId.equals(nodeIds.getLast()));
       }
       runLoad();
       boolean losesAll = simulation.getNodes().size() > 3 && random.nextInt(4) == 0;
