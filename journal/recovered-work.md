@@ -90,5 +90,7 @@ saving that the end of receipts does not bring. A flag from the SDK that says wh
   and an edit of a deleted node had the same fault, and `MergeScriptTest` even asserted it. The search now adds only the nodes that the failed guard depends on.
 - **An own merge reached a reassigned account's new child.** The second attempt of [that report](bugs/own-merge-enters-reassigned-account.md) is now the rule. Its honest order goes to the inbox.
   A node counts if it was below any survivor on the way, or a later merge with children would stop orders that commit today.
+  The first version still stopped an order behind two merges, because the ID of its ensured parent counted only the first survivor. A seed found that. The first script for it passed without the fix,
+  since the order's own `ensure` had created the parent, which needs no grant.
 - **A missed redirect [showed its target](bugs/missed-redirect-reveals-target.md).** It now needs a read grant on the source. The office's retry has one, and so still gets the redirect.
 - **A withdrawn grant on the root covered nodes that were created after the base.** The check skipped the path for such a grant. A restore seed found it, because a lowered base makes later nodes common.

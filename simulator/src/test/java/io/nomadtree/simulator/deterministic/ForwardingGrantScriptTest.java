@@ -106,7 +106,13 @@ class ForwardingGrantScriptTest extends ScriptedTestBase {
   void forwardsAnOrderThroughTwoMergesToANewSurvivor() {
     TransactionId order = queue(tx -> tx.insert(tx.ensure(acme, "orders"), "1", Map.of()));
     commit(office, tx -> tx.merge(acme, bolt));
-    commit(office, tx -> tx.merge(bolt, tx.insert(east, "cole", Map.of())));
+    commit(
+        office,
+        tx -> {
+          NodeId cole = tx.insert(east, "cole", Map.of());
+          tx.ensure(cole, "orders");
+          tx.merge(bolt, cole);
+        });
 
     assertCommitted(order);
   }
