@@ -43,4 +43,43 @@ Segments are not compressed. The chunk already is, as are large blocks, and the 
 A waiting reply starts a round at once. A tight feed consumer or gated syncs would then run rounds back to back, with an object for each shard in each.
 So an urgent round starts 1 ms after the previous one for each entry of that, and at most 50 ms. One sequential client does not notice, and a busy cluster writes at most 20 manifests a second.
 
-MEASUREMENTS
+## CPU
+
+```sh
+bench/run-nomadtree 16-24 25-27 connections=48,duration=25,open_loop_duration=15,open_loop_rate=300,profile=cpu.collapsed
+```
+
+Three nodes, three shards, no TLS, no rules, and an encrypted archive in a local directory. The machine has 32 cores and was overloaded, so only the shares of a profile are usable.
+
+| Share of the nodes' CPU samples | One `doFinal` for each object (17,303 samples, load 46) | Slices of 1 KiB (6,380 samples, load 277) |
+|---|---|---|
+| Encryption and the directory store | 5.74% | 0.36% |
+| `ArchiveEntries` | 0.28% | 0.25% |
+| `ArchiveQueue` | 0.49% | 0.47% |
+| The package `archive` | 0.21% | 0.38% |
+| **Sum** | **6.7%** | **1.5%** |
+| All writes to the write buffers and all flushes, of which the queue causes a part | 4.8% | 3.8% |
+
+The first profile missed the budget of 5% because of AES-GCM. The JVM uses the CPU's instructions only from compiled code, and a few calls a second are never compiled.
+On objects of 2 MiB, one call stayed at 72 MB/s. With slices of 1, 4, 16 and 64 KiB, the second 60 MiB ran at 1,528, 1,620, 161 and 256 MB/s.
+
+The sum omits the queue's part of the last row, garbage collection, and the log entries that truncate the queue.
+
+## The gate on syncs
+
+The plan was three alternating rounds of `no_archive=true`, the default and `hold_syncs=true`. Only these runs were made, in this order, because the machine was needed for tests.
+All passed their checks. The open loop offered 300 syncs/s, which was about all that the starved nodes could serve.
+
+| Run | Load | Syncs/s | CPU ms for each sync | Closed loop p50 and p99, ms | Open loop p50 and p99, ms |
+|---|---|---|---|---|---|
+| No archive | 281 | 386 | 8.52 | 119, 235 | 40, 128 |
+| Archive, with the profiler | 277 | 309 | 8.63 | 149, 281 | 97, 423 |
+| Archive, `holdSyncs` | 258 | 293 | 9.76 | 157, 306 | 264, 660 |
+| No archive | 176 | 453 | 7.31 | 100, 200 | 86, 361 |
+
+Two earlier runs, with the slow encryption, had 7.04 ms with the archive (load 46) and 7.12 ms without (load 61).
+
+The two runs without an archive differ by 17% in CPU, so these runs neither confirm nor refute the 5%. The gated run was the slowest by every measure. Repeat them on a quiet machine.
+
+`holdSyncs` is off by default. It adds a round to every sync, and with S3 that is two remote writes, which were not measured. It protects only against losing the cluster and the
+device within the same second, since devices resend what the archive lacks.
