@@ -128,13 +128,18 @@ final class ArchivedEpoch {
     return firstNumber == 1;
   }
 
-  /** Returns the complete bases, newest first. An empty one stands for the cluster's founding. */
+  /**
+   * Returns the complete bases, newest first. An empty one stands for the cluster's founding. It
+   * ends with the first round, so that a mistyped date does not restore an empty tree.
+   */
   List<BaseBackup> listBases() {
     List<BaseBackup> result = new ArrayList<>(bases);
     if (origins.isEmpty() && hasWholeLog()) {
       result.add(
           BaseBackup.newBuilder()
               .setStart(ArchiveManifest.newBuilder().setEpoch(getEpoch()))
+              .setEndTimestamp(
+                  findIntact(firstNumber, last.getNumber(), 1).orElse(last).getTimestamp())
               .build());
     }
     return result;

@@ -252,6 +252,17 @@ final class ArchiveRestoreScriptTest extends ArchiveRestoreTestBase {
   }
 
   @Test
+  void doesNotSealForATimeBeforeTheCluster() {
+    commitAndArchive(rep);
+    Target target = createTarget();
+
+    assertThatThrownBy(() -> target.restore(Cut.Target.ofTime(Instant.EPOCH)))
+        .hasMessageContaining("the archive has no earlier cut");
+
+    assertThat(target.store.getObjects()).isEqualTo(store.getObjects());
+  }
+
+  @Test
   void restoresAnEpochThatHasNoBaseYet() {
     Verdict first = commitAndArchive(rep);
     Target target = createTarget();

@@ -117,6 +117,8 @@ final class ArchiveScenario {
     fleet.getDevices().getFirst().getDevice().transact(transactions::populate);
     fleet.drainAll();
     awaitRound();
+    firstTimestamp =
+        new ArchiveChecker(simulation, cluster, store).listManifests().getFirst().getTimestamp();
   }
 
   private void workAndRestore() {
