@@ -3,10 +3,12 @@ package io.nomadtree.server.objectstore;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -31,6 +33,36 @@ class DirectoryObjectStoreTest extends ObjectStoreContract {
     store.putObject("a/b/c", FIRST).join();
     store.deleteObject("a/b/c").join();
     assertThat(directory).isEmptyDirectory();
+  }
+
+  @Test
+  void failsProbeIfTheStoreIgnoresTheCondition() {
+    try (ObjectStore unconditional =
+        new BlockingObjectStore("unconditional") {
+          @Override
+          boolean write(String name, ByteString content, boolean onlyIfAbsent) {
+            store.putObject(name, content).join();
+            return true;
+          }
+
+          @Override
+          Optional<ByteString> read(String name) {
+            return store.getObject(name).join();
+          }
+
+          @Override
+          List<String> list(String name) {
+            return store.listDirectory(name).join();
+          }
+
+          @Override
+          void delete(String name) {
+            store.deleteObject(name).join();
+          }
+        }) {
+      assertThatThrownBy(ObjectStores.probeStore(unconditional)::join)
+          .hasMessageContaining("ignores If-None-Match");
+    }
   }
 
   @Test
