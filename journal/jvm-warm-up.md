@@ -138,3 +138,8 @@ Two clusters then ran at the same time on the same cores, which cancels the drif
 
 **Wrong guess:** that the parallel collector's cheaper barriers would win. One unpaired run without huge pages was 9% faster than
 its neighbors, which was drift.
+
+## An election during the first upload
+
+At a load average near 300, `WarmUpTest` failed with "shard 1 has no reachable leader". The sample devices repeated a sync after `UNAVAILABLE`, and the upload of the sample tree did not, so one election
+ended the warm-up. That upload is now repeated too. The cause comes from reading: it is the only request outside the devices' loop.

@@ -104,6 +104,7 @@ final class WarmUp {
   private void runFleet(ScratchCluster cluster) throws IOException, InterruptedException {
     try (SampleConnection connection = cluster.openConnection()) {
       SampleFleet fleet = new SampleFleet(connection, cluster.createTokenIssuer());
+      loadTree(fleet);
       List<Thread> clients = new ArrayList<>();
       for (int i = CLIENT_COUNT; i > 0; i--) {
         clients.add(Thread.ofPlatform().daemon().name("warm-up-", i).start(() -> runClient(fleet)));
@@ -114,6 +115,20 @@ final class WarmUp {
         isComplete = true;
         for (Thread client : clients) {
           client.join();
+        }
+      }
+    }
+  }
+
+  /** A busy machine can cause an election in the scratch cluster. */
+  private void loadTree(SampleFleet fleet) throws IOException, InterruptedException {
+    while (!shouldStop()) {
+      try {
+        fleet.loadTree();
+        return;
+      } catch (NomadtreeException e) {
+        if (e.getCode() != ErrorCode.UNAVAILABLE) {
+          throw e;
         }
       }
     }
@@ -135,7 +150,7 @@ final class WarmUp {
   }
 
   private void runClient(SampleFleet fleet) {
-    while (!isComplete) {
+    while (!isComplete && !shouldStop()) {
       try {
         for (var verdict : fleet.syncNextDevice()) {
           if (verdict.getStatus() == VerdictStatus.COMMITTED) {

@@ -32,17 +32,15 @@ public final class SampleFleet {
 
   private final SampleConnection connection;
   private final TokenIssuer issuer;
+  private final SampleDevice loader;
   private final SampleTree tree;
   private final Queue<Member> idleMembers = new ConcurrentLinkedQueue<>();
 
-  /** Loads the tree into the empty cluster behind {@code connection}. */
-  public SampleFleet(SampleConnection connection, TokenIssuer issuer)
-      throws IOException, InterruptedException {
+  public SampleFleet(SampleConnection connection, TokenIssuer issuer) {
     this.connection = connection;
     this.issuer = issuer;
-    SampleDevice loader = createOfficeDevice("loader");
+    loader = createOfficeDevice("loader");
     tree = new SampleTree(loader);
-    loader.sync();
     for (int index = 0; index < tree.getTerritories().size(); index++) {
       idleMembers.add(createRep(index));
       if (index % REPS_PER_OFFICE_DEVICE == 0) {
@@ -50,6 +48,13 @@ public final class SampleFleet {
             new Member(createOfficeDevice("office-" + index), tree::queueOfficeWork, 2));
       }
     }
+  }
+
+  /**
+   * Loads the tree into the empty cluster, before the first sync. A failed call can be repeated.
+   */
+  public void loadTree() throws IOException, InterruptedException {
+    loader.sync();
   }
 
   /** Syncs the device that has been idle for longest, and returns its verdicts. */
