@@ -23,6 +23,7 @@ import io.nomadtree.server.shard.ShardKeys;
 import io.nomadtree.server.shard.TransactionStore;
 import io.nomadtree.server.storage.KeyBuilder;
 import io.nomadtree.server.storage.KeyValueStore;
+import io.nomadtree.server.storage.Messages;
 import io.nomadtree.server.storage.RangeCursor;
 import io.nomadtree.server.tree.TreeBackup;
 import java.nio.ByteBuffer;
@@ -83,17 +84,13 @@ public final class PageReader {
       case DEVICES -> List.of(Span.ofPrefix(ShardKeys.getDevicePrefix(), this::copyDevice));
       case TREE ->
           TreeBackup.getPrefixes().stream()
-              .map(
-                  prefix ->
-                      new Span(
-                          new KeyBuilder(prefix).addLong(range.firstKey()).build(),
-                          getEndOfPrefix(new KeyBuilder(prefix).addLong(range.lastKey()).build()),
-                          this::copyTreeRecord))
+              .map(prefix -> createRangeSpan(prefix, this::copyTreeRecord))
               .toList();
       case TRANSACTIONS ->
           List.of(
               Span.ofPrefix(
-                  ShardKeys.TransactionIndex.ALL.getPrefix(""), (_, value) -> copyChunk(value)));
+                  ShardKeys.TransactionIndex.ALL.getPrefix(""), (_, value) -> copyChunk(value)),
+              createRangeSpan(ShardKeys.getResolutionPrefix(), this::copyWaitingMarker));
       case SETTINGS ->
           List.of(
               Span.ofPrefix(
@@ -112,6 +109,14 @@ public final class PageReader {
       case BACKUP_SECTION_UNSPECIFIED, UNRECOGNIZED ->
           throw new NomadtreeException(ErrorCode.MALFORMED, "section " + section + " is unknown");
     };
+  }
+
+  /** Returns the keys in which a placement key of {@link #range} follows {@code prefix}. */
+  private Span createRangeSpan(byte[] prefix, BiConsumer<byte[], byte[]> copier) {
+    return new Span(
+        new KeyBuilder(prefix).addLong(range.firstKey()).build(),
+        getEndOfPrefix(new KeyBuilder(prefix).addLong(range.lastKey()).build()),
+        copier);
   }
 
   /** Returns the next position, or an empty one at the end of {@code spans}. */
@@ -188,18 +193,31 @@ public final class PageReader {
       Resolution resolution =
           verdict.getStatus() == VerdictStatus.COMMITTED
               ? null
-              : transactions.loadResolutionRecord(verdict.getTransaction());
-      // Without the marker of a waiting retry, a person's retry would not inherit its claim.
-      if (resolution != null
-          && (resolution.hasResolvedBy() || resolution.hasWaitingVerdict())
-          && Math.max(
-                  resolution.getResolvedBy().getCommitTimestamp(),
-                  resolution.getWaitingVerdict().getTimestamp())
-              <= timestamp) {
+              : transactions.loadResolution(verdict.getTransaction());
+      if (resolution != null && isResolved(resolution)) {
         copy.addResolutions(resolution);
       }
     }
     page.addRecords(BackupRecord.newBuilder().setPlacementKey(homeKey).setChunk(copy));
+  }
+
+  /** No chunk can carry a marker, because its first attempt need not have been resent yet. */
+  private void copyWaitingMarker(byte[] key, byte[] value) {
+    Resolution record = Messages.parse(Resolution.parser(), value);
+    if (record.hasWaitingVerdict()
+        && record.getWaitingVerdict().getTimestamp() <= timestamp
+        && !isResolved(record)) {
+      Resolution marker =
+          record.toBuilder().clearResolvedBy().clearDismissed().clearRedirects().build();
+      page.addRecords(
+          BackupFormat.createEntryRecord(key, marker.toByteString())
+              .setPlacementKey(marker.getTransaction().getHomeKey()));
+    }
+  }
+
+  /** Returns whether {@code record} had resolved its work at the backup's timestamp. */
+  private boolean isResolved(Resolution record) {
+    return record.hasResolvedBy() && record.getResolvedBy().getCommitTimestamp() <= timestamp;
   }
 
   /** Returns whether the backup has a later verdict of the ID, which has displaced this one. */

@@ -63,10 +63,11 @@ final class ResolutionTracker {
     TransactionId id = resolve.getTransaction();
     Transaction envelope = chain.getCurrent().envelope;
     TransactionFact target = getTransaction(id);
-    if (isVisible(target)
-        && target.getVerdict().getStatus() == VerdictStatus.COMMITTED
-        && !upload.epochs().isCurrent(envelope.getEpoch())) {
-      // It had failed only in the epoch of the resolve.
+    boolean predatesRestore = predatesRestore(envelope);
+    if (predatesRestore
+        && isVisible(target)
+        && target.getVerdict().getStatus() == VerdictStatus.COMMITTED) {
+      // It had failed only in the lost history.
       throw Failure.createRefusal(
           GuardFailure.ALREADY_RESOLVED,
           CommittedOperation.newBuilder()
@@ -89,8 +90,6 @@ final class ResolutionTracker {
     if (previous.hasResolvedBy()) {
       throw Failure.createRefusal(GuardFailure.ALREADY_RESOLVED, previous.getResolvedBy());
     }
-    boolean predatesRestore =
-        chain.getRecoveredWork() != null || !upload.epochs().isCurrent(envelope.getEpoch());
     if (resolve.getDismissed() && predatesRestore && hasUnseenResend(previous)) {
       throw Failure.createInvalid(
           ErrorCode.BASE_LOST,
@@ -109,7 +108,8 @@ final class ResolutionTracker {
       throw Failure.createAmendmentRefusal();
     }
     Resolution resolution =
-        Resolution.newBuilder()
+        // It keeps the marker, for a backup whose timestamp lies before this resolution.
+        previous.toBuilder()
             .setTransaction(id)
             // The other operations of a retry have the first attempt's author.
             .setResolvedBy(
@@ -119,6 +119,13 @@ final class ResolutionTracker {
             .addAllRedirects(isRetry ? envelope.getRedirectsList() : List.of())
             .build();
     uncommitted.put(id, new Uncommitted(resolution, target));
+  }
+
+  /** Returns whether the current transaction, or the work that it repeats, predates a restore. */
+  private boolean predatesRestore(Transaction envelope) {
+    return chain.getRecoveredWork() != null
+        || upload.request().getTrial().getStampSequence() != 0
+        || !upload.epochs().isCurrent(envelope.getEpoch());
   }
 
   /** Returns whether {@code record} names another store's resend that waits above the base. */

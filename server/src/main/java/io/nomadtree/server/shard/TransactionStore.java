@@ -257,7 +257,9 @@ public final class TransactionStore {
 
   public @Nullable Resolution loadResolution(TransactionId id) {
     Resolution record = loadResolutionRecord(id);
-    return record != null && record.hasResolvedBy() ? record : null;
+    return record != null && record.hasResolvedBy()
+        ? record.toBuilder().clearWaitingAttempt().clearWaitingVerdict().build()
+        : null;
   }
 
   /** Returns the resolution, the marker of a waiting retry, or null. */

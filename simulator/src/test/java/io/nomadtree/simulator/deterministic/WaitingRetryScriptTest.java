@@ -1,0 +1,94 @@
+package io.nomadtree.simulator.deterministic;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.nomadtree.client.Bounds;
+import io.nomadtree.client.Retry;
+import io.nomadtree.core.Resolutions;
+import io.nomadtree.protocol.TransactionId;
+import io.nomadtree.server.auth.Principal;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A resent retry or dismissal that waits, and whose first attempt belongs to another store. */
+class WaitingRetryScriptTest extends ScriptedTestBase {
+  private static final long MAX_BACKOFF_MILLIS = 70_000;
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void backupKeepsARetryWhoseFirstAttemptHasNotReturned(int homeShardId) {
+    SimulatedDevice clerk = addDeviceOnShard(homeShardId);
+    clerk.getDevice().subscribe("/");
+    BackupOperator.Backup backup = createBackup();
+    TransactionId refused = queueRefused(tx -> tx.add(acme, "stock", 5));
+    syncInOrder(rep, clerk);
+    TransactionId retry = clerk.getDevice().retry(createRetry(refused)).getFirst().id();
+    sync(clerk);
+    rep.getDevice().dismiss(refused);
+    restoreBackup(backup);
+    sync(clerk);
+
+    restoreAndSyncInOrder(createBackup(), rep, clerk);
+
+    assertThat(listLatestAttempts()).containsExactly(retry);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void backupKeepsARetryThatIsResolvedWhileItRuns(int homeShardId) {
+    SimulatedDevice clerk = addDeviceOnShard(homeShardId);
+    SimulatedDevice depot = addDevice(Principal.createAdministrator("depot"));
+    commit(office, tx -> tx.add(bolt, "stock", -10));
+    TransactionId sale = queue(tx -> tx.add(bolt, "stock", -10, Bounds.atLeast(0)));
+    sync(rep);
+    BackupOperator.Backup withRefusal = createBackup();
+    commit(depot, tx -> tx.add(bolt, "stock", 10));
+    TransactionId retry = clerk.getDevice().retry(createRetry(sale)).getFirst().id();
+    sync(clerk);
+    restoreAndSyncInOrder(withRefusal, clerk);
+
+    restoreBackup(
+        new BackupOperator(simulation, cluster).createBackup(() -> {}, () -> syncInOrder(depot)));
+
+    assertThat(listLatestAttempts()).containsExactly(retry);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void serverStopsRetryingOnceTheFirstAttemptHasCommitted(boolean isDismissal) {
+    BackupOperator.Backup backup = createBackup();
+    TransactionId order = queueRefused(tx -> tx.add(acme, "stock", 5));
+    // The copy gets the refusal, so the rep's own store still has the order as pending.
+    sync(fleet.addClone(rep));
+    SimulatedDevice clerk = addDevice(Principal.createAdministrator("clerk"));
+    if (isDismissal) {
+      clerk.getDevice().dismiss(order, listInbox());
+    } else {
+      clerk.getDevice().retry(Retry.of(order, listInbox()));
+    }
+    sync(clerk);
+    restoreAndSyncInOrder(backup, clerk);
+    assertThat(countRetryRequests()).isPositive();
+
+    assertCommitted(order);
+    simulation.runFor(2 * MAX_BACKOFF_MILLIS);
+
+    assertThat(countRetryRequests()).isZero();
+    syncInOrder(clerk, rep);
+    assertThat(getNumber("/west/acme", "stock")).isEqualTo(15);
+    assertThat(listInbox()).isEmpty();
+  }
+
+  private List<TransactionId> listLatestAttempts() {
+    return listInbox().stream()
+        .map(entry -> Resolutions.getLatestAttempt(entry).getTransaction().getId())
+        .toList();
+  }
+
+  private long countRetryRequests() {
+    return cluster.getTraffic().record(() -> simulation.runFor(2 * MAX_BACKOFF_MILLIS)).stream()
+        .filter(message -> message.rpc().getRequest().hasRetry())
+        .count();
+  }
+}
