@@ -180,6 +180,9 @@ final class Replay {
     CommittedOperation resolvedBy = resolution.getResolvedBy();
     List<Write> writes = tree.listResolves(resolution.getTransaction());
     TransactionEntry entry = history.findTransaction(resolution.getTransaction());
+    if (entry != null && isResolvedByOwnCommit(resolution, entry)) {
+      return;
+    }
     if (writes.isEmpty() && entry != null) {
       // All attempts count as resolved with the first.
       writes = tree.listResolves(entry.getFirstAttempt().getId());
@@ -204,6 +207,20 @@ final class Replay {
     } else if (entry != null) {
       checkResolutionAuthor(received, entry.getFirstAttempt());
     }
+  }
+
+  /** Returns whether it names the commit of {@code first}, which another store has retried. */
+  private boolean isResolvedByOwnCommit(Resolution resolution, TransactionEntry first) {
+    CommittedOperation commit =
+        CommittedOperation.newBuilder()
+            .setTransaction(first.getId())
+            .setCommitTimestamp(first.getTimestamp())
+            .build();
+    return first.isCommitted()
+        && !resolution.getDismissed()
+        && resolution.getResolvedBy().equals(commit)
+        && history.listAttempts(first.getId()).stream()
+            .anyMatch(attempt -> attempt.getId().getHomeKey() != first.getId().getHomeKey());
   }
 
   /** Only the subject of the first attempt learns who resolved it. */

@@ -18,7 +18,10 @@ import static io.nomadtree.simulator.checker.Scenario.SETUP_TIMESTAMP;
 import static io.nomadtree.simulator.checker.Scenario.TERMS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.Operation;
+import io.nomadtree.protocol.Resolution;
+import io.nomadtree.protocol.VerdictBatch;
 import io.nomadtree.simulator.checker.Scenario.Upload;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -235,6 +238,28 @@ class ForgedWaitingWorkTest {
     Upload waiting = office.resend(retry).reject(BASE_LOST, ALREADY_RESOLVED);
     office.retryOnServer(waiting, Scenario.listReplayedOperations(refusal)).commit();
     scenario.assertViolates(Promise.EXACTLY_ONCE, "no unchanged retry");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"correct", "notRetried", "otherTimestamp", "dismissed", "author"})
+  void firstAttemptThatCommitsResolvesAnotherStoresRetry(String variant) {
+    Upload order = rep.send(add(ACME, "stock", 1));
+    if (!variant.equals("notRetried")) {
+      clerk.retry(order).reject(ErrorCode.NOT_FOUND);
+    }
+    order.setTimestamp(scenario.getLastTimestamp() + 1).commit();
+    Resolution.Builder resolution =
+        Resolution.newBuilder().setTransaction(order.transaction.getId());
+    resolution
+        .setDismissed(variant.equals("dismissed"))
+        .getResolvedByBuilder()
+        .setTransaction(order.transaction.getId())
+        .setCommitTimestamp(variant.equals("otherTimestamp") ? 1 : order.verdict.getTimestamp())
+        .setAuthor(variant.equals("author") ? "rep" : "");
+
+    clerk.recorder.recordVerdicts(VerdictBatch.newBuilder().addResolutions(resolution).build());
+
+    scenario.assertJudged(variant.equals("correct"));
   }
 
   @ParameterizedTest
