@@ -75,11 +75,12 @@ export class IndexedDbStorage implements Storage {
   }
 
   getCache(name: string): Cache {
-    return this.#reserve.limitWrites(this.#createCache(name));
+    // Only Chromium has this property. Safari's private windows cannot store blobs.
+    return this.#reserve.limitWrites(this.#createCache(name, "userAgentData" in navigator));
   }
 
-  #createCache(name: string): IndexedDbCache {
-    return new IndexedDbCache(`nomadtree-${name}/${this.#name}`);
+  #createCache(name: string, storesBlobs = false): IndexedDbCache {
+    return new IndexedDbCache(`nomadtree-${name}/${this.#name}`, storesBlobs);
   }
 
   async #writeRecords(batch: Batch, precondition: Precondition): Promise<void> {

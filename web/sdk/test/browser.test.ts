@@ -367,6 +367,27 @@ test("stores the verdicts of many small saves that have used the reserve", async
   expect(await countVerdictRecords()).toBe(2 * savedCount);
 });
 
+// In a new profile, LevelDB has no tables yet, and its compaction drops no deleted value.
+test("erases a small download from the files of a new profile", async () => {
+  const directory = await createDirectory();
+  const ownContext = await launchChromium(directory);
+  onTestFinished(() => ownContext.close());
+  const module = new URL("page-module.ts", import.meta.url);
+  const page = await openPageWithModule(ownContext, urls[0], module, "sdk");
+  const secret = createSecret();
+  const cache = await page.evaluateHandle(async (text) => {
+    const replica = (await sdk.IndexedDbStorage.open("erased")).getCache("replica");
+    await replica.write(new Map([["0", new TextEncoder().encode(text)]]));
+    return replica;
+  }, secret);
+  const listFiles = () => listFilesWithText(join(directory, "Default", "IndexedDB"), secret);
+  expect(await listFiles()).not.toEqual([]);
+
+  await cache.evaluate((replica) => replica.erase());
+
+  await expect.poll(listFiles, { timeout: 30_000 }).toEqual([]);
+});
+
 test.for(["resetCache", "a revocation"])(
   "%s erases the replica from the browser's files",
   async (cause) => {

@@ -10,7 +10,14 @@ type Values = IDBPObjectStore<unknown, [typeof VALUES], typeof VALUES, "readwrit
  * record in its files. No connection stays open, so a suspended tab cannot block the deletion.
  */
 export class IndexedDbCache implements ListableCache {
-  constructor(private readonly name: string) {}
+  /**
+   * @param storesBlobs whether each value gets a file of its own, which its deletion removes.
+   *   Chromium keeps other values below 64 KiB in LevelDB, whose compaction can leave them
+   */
+  constructor(
+    private readonly name: string,
+    private readonly storesBlobs = false,
+  ) {}
 
   async listKeys(): Promise<string[]> {
     return (await this.#runTransaction((store) => [store.getAllKeys()]))[0] as string[];
@@ -18,13 +25,16 @@ export class IndexedDbCache implements ListableCache {
 
   async readRange(firstKey: string, endKey: string): Promise<Uint8Array[]> {
     const range = IDBKeyRange.bound(firstKey, endKey, false, true);
-    return (await this.#runTransaction((store) => [store.getAll(range)]))[0] as Uint8Array[];
+    const [values] = await this.#runTransaction((store) => [store.getAll(range)]);
+    return (await Promise.all((values as (Blob | Uint8Array)[]).map(readValue))).flat();
   }
 
   async write(values: ReadonlyMap<string, Uint8Array>): Promise<void> {
     // Structured cloning copies the whole buffer behind a view, and slice() trims it.
     await this.#runTransaction((store) =>
-      [...values].map(([key, value]) => store.put(value.slice(), key)),
+      [...values].map(([key, value]) =>
+        store.put(this.storesBlobs ? new Blob([value.slice()]) : value.slice(), key),
+      ),
     );
   }
 
@@ -52,5 +62,17 @@ export class IndexedDbCache implements ListableCache {
     } finally {
       database.close();
     }
+  }
+}
+
+/** Returns nothing for a blob whose file is lost, so that its chunk counts as missing. */
+async function readValue(value: Blob | Uint8Array): Promise<Uint8Array[]> {
+  try {
+    return [value instanceof Blob ? new Uint8Array(await value.arrayBuffer()) : value];
+  } catch (error) {
+    if (error instanceof Error && error.name === "NotFoundError") {
+      return [];
+    }
+    throw error;
   }
 }
