@@ -44,3 +44,47 @@ Five of 1,000,000 seeds still fail, and were read one by one:
 
 They get no exemption, because the last one hid a real bug. The first 200,000 seeds pass. The checker catches all 17 weakened rules within 10,000 seeds, and
 the design's first proposal. Three of them fail in only one or two seeds, so the Java checker needs a forged history for each.
+
+## What the model missed
+
+The Java checker was written from the contract, without reading the new evaluator. Its scripts, and the oracle of `ReorderScenario` that compares
+the tree before and after, then found five holes in the rule. The model had none of them, because it never merges an ensured node itself, combines no
+inserted namesakes, and lets only the current office dismiss.
+
+| History | Effect | Found by | Clause |
+|---|---|---|---|
+| A dismissal from before the restore arrives after the resent retry has begun to wait | An acknowledged order was gone | A script of 0.3.0 | That dismissal is `BASE_LOST` |
+| A lost `ensure` had reopened a merged node, and a later `add` returns first | The old merge forwarded the `add` to another account | A script of 0.3.0 | No forwarding from such a node |
+| The converse: the `add` had been forwarded, and a later `ensure` returns first | The `add` stayed on the reopened node | 3 of 18,000 seeds | A reopening conflicts |
+| A lost rename returns after a merge has combined its node | The rename took the merged orders along | A script of 0.3.0 | A rename or move conflicts with an ensure |
+| A successor has ended the namesake that a lost merge had combined | The merge made a copy | 2 of 22,000 seeds | A merge conflicts with changes below its survivors |
+
+The last four have one cause: forwarding and merges read facts that no observed value guards. The seeds also found a server that bounded its
+search for successors by the wrong cut, a backup that dropped the link to a waiting retry, resent dismissals that nobody retried, and a withdrawn
+grant on `/` that covered nodes created after the base.
+
+## Results
+
+`ReorderScenario` ran 50,000 seeds without rules and 50,000 with them, each from 1,000,001, with 175,488 restores and 1,007,234 recovered commits.
+
+| Outcome | Seeds |
+|---|---|
+| The tree is what it was | 60,996 |
+| Acknowledged work waits in the inbox | 38,739 |
+| A verdict reports a new fallback | 264 |
+| Silent difference | 0 |
+| Another violation | 1: an order behind two unseen merges was `NOT_AUTHORIZED`. It is fixed, and the 100,000 were not run again |
+
+The oracle compares trees only in the first row. In the others, only the checker's verdicts and replicas vouch for the run. These seeds are made of
+conflicts, and work that waits at a further restore always needs a person, so the second row is no estimate for orders.
+
+`run-seeds orders 2000001 400` is: 8 reps, 300 products with skewed demand, and one `set` by the office for every two syncs, all resent.
+
+| Orders | Count | Wait for a person | Per 1,000 |
+|---|---|---|---|
+| Resent, without rules | 27,993 | 30 | 1.07 |
+| Resent, with rules | 28,079 | 4 | 0.14 |
+| Pending | 11,191 | 0 | 0 |
+
+That is 0.61 per 1,000 resent orders, against a target of 1. Each waits for a successor, which can only be a `set` by the office. One `set` can stop many orders,
+so the two halves may differ by chance; that was not examined. An earlier run of 100 seeds had 1 in 13,985.
