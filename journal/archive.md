@@ -31,6 +31,10 @@ Segments are not compressed. The chunk already is, as are large blocks, and the 
 - The header does not reveal a copy of the archive, which is how an operator moves one: copy it, and switch the nodes one by one. Manifests would cover segments that only the original has.
   A round now reads its last manifest instead, and `SegmentVerifier` reads the segments around each change of leader. A missing one raises `complete_after`. Hashing the location into
   the archive ID would be shorter, but nodes that mount one directory under two paths could then never archive.
+- Both checks ran before or beside the writes, and later ones read only what the leader had written itself. [A run on real processes](promise-review.md) replaced the
+  directory between a round's check and its manifest. Manifest 62 followed manifest 29, every later check passed, and replies had `archived: true` although no restore reached them.
+  Likewise, a leader whose mount alone was gone wrote its segments into the empty mount point. Now a check follows each write: of the previous manifest, and of the header before the queue
+  is truncated. A new connection needs a base if the last manifest has no predecessor. That adds two sequential reads to a round, which the figures below do not include.
 - A reply first got `archived: false` at once while a base was needed, and the feed an empty page. So a consumer found nothing directly after the restore of a
   small backup, whose base takes a second. Both now wait for the base like for a manifest.
 - 300 random seeds did not notice a fence without `awaitRunningAttempts`: a simulated evaluation takes at most 0.2 ms. `coversACommitThatIsStillEvaluatedWhenTheRoundBegins`

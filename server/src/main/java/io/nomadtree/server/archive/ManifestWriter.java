@@ -63,7 +63,24 @@ final class ManifestWriter {
         .thenCompose(_ -> readHeader())
         .thenAcceptAsync(this::acceptHeader, leadership)
         .thenCompose(_ -> Manifests.findLast(store, getEpochs().getCurrent()))
-        .thenAcceptAsync(this::acceptLast, leadership);
+        .thenAcceptAsync(this::acceptLast, leadership)
+        .thenComposeAsync(_ -> checkPredecessor(), leadership);
+  }
+
+  /**
+   * A manifest without its predecessor was written while the store was being replaced, so the
+   * segments that it covers can be in the other store.
+   */
+  private CompletableFuture<Void> checkPredecessor() {
+    if (lastNumber <= 1) {
+      return CompletableFuture.completedFuture(null);
+    }
+    return store
+        .getObject(ArchiveNames.getManifestName(header.getEpoch(), lastNumber - 1))
+        .thenComposeAsync(
+            predecessor ->
+                raiseCompleteAfter(predecessor.isEmpty() ? lastManifest.getTimestamp() : 0),
+            leadership);
   }
 
   /** Yields whether the store was neither emptied nor replaced, not even with an earlier copy. */
@@ -87,7 +104,10 @@ final class ManifestWriter {
             (isSame, next) -> isSame && next.isEmpty());
   }
 
-  /** Yields false if the next number is taken. Then {@link #connect} has to follow. */
+  /**
+   * Yields false if the next number is taken, or the store was replaced. Then {@link #connect} has
+   * to follow. Only a check after the write shows which store has received it.
+   */
   CompletableFuture<Boolean> appendManifest(ArchiveManifest.Builder round) {
     TokenEndingList access = leadership.getState().getTokenEndings().getList(/* knownDigest= */ 0);
     ArchiveManifest manifest =
@@ -103,12 +123,15 @@ final class ManifestWriter {
             _ ->
                 store.putObjectIfAbsent(
                     ArchiveFormat.getName(manifest), ArchiveFormat.encodeManifest(manifest)))
+        .thenComposeAsync(
+            isCreated -> isCreated ? checkLastObject() : CompletableFuture.completedFuture(false),
+            leadership)
         .thenApplyAsync(
-            isCreated -> {
-              if (isCreated) {
+            isAppended -> {
+              if (isAppended) {
                 acceptLast(new Manifests.Last(manifest.getNumber(), manifest));
               }
-              return isCreated;
+              return isAppended;
             },
             leadership);
   }

@@ -103,21 +103,24 @@ final class SegmentUploader {
     return runningStep;
   }
 
-  private CompletableFuture<Void> connect() {
+  private CompletableFuture<ArchiveHeader> readHeader() {
     String name = ArchiveNames.getHeaderName(getEpoch());
     return store
         .getObject(name)
-        .thenComposeAsync(
+        .thenApply(
             content ->
-                attachHeader(
-                    ArchiveFormat.decodeHeader(
-                        name,
-                        content.orElseThrow(
-                            () ->
-                                Futures.createUnavailable(
-                                    "the archive %s has no object %s; all nodes need the same archive"
-                                        .formatted(location, name))))),
-            leadership)
+                ArchiveFormat.decodeHeader(
+                    name,
+                    content.orElseThrow(
+                        () ->
+                            Futures.createUnavailable(
+                                "the archive %s has no object %s; all nodes need the same archive"
+                                    .formatted(location, name)))));
+  }
+
+  private CompletableFuture<Void> connect() {
+    return readHeader()
+        .thenComposeAsync(this::attachHeader, leadership)
         .thenCompose(_ -> Futures.repeat(leadership, this::adoptSegment))
         .thenRunAsync(
             () -> {
@@ -205,9 +208,18 @@ final class SegmentUploader {
     return budget
         .runRestartable(
             bulkPool, memory -> createSegment(identity, endPosition, expectedBytes, memory))
+        .thenComposeAsync(upload -> confirmUpload(position, upload), leadership);
+  }
+
+  /**
+   * A write also succeeds in the empty directory that an unmounted file system leaves, so the queue
+   * is truncated only if the header is still there afterwards.
+   */
+  private CompletableFuture<Void> confirmUpload(long position, Upload upload) {
+    return readHeader()
         .thenAcceptAsync(
-            upload -> {
-              if (upload.isCreated) {
+            header -> {
+              if (upload.isCreated && header.getArchiveId() == queue.getState().getArchiveId()) {
                 truncateQueue(position, upload.entryCount, upload.byteCount);
               } else {
                 isConnected = false;

@@ -14,14 +14,19 @@ import io.nomadtree.protocol.Verdict;
 import io.nomadtree.server.archive.ArchiveFormat;
 import io.nomadtree.server.archive.ArchiveNames;
 import io.nomadtree.server.archive.ArchiveSettings;
+import io.nomadtree.server.objectstore.ObjectStore;
 import io.nomadtree.server.proto.ArchiveEntry;
 import io.nomadtree.server.proto.ArchiveManifest;
 import io.nomadtree.server.proto.ClusterChange;
 import io.nomadtree.server.simulation.MemoryObjectStore;
 import io.nomadtree.server.sync.SyncInput;
+import java.lang.reflect.Proxy;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.IntSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -155,13 +160,19 @@ final class ArchiveScriptTest extends ArchiveTestBase {
       last = commit(rep);
     }
     reps.forEach(this::commit);
+    assertThat(listStatuses()).anyMatch(ArchiveStatus::getNeedsBase);
+    long baseCount = countBases();
     store.setDown(false);
 
     checker.checkArchive();
     assertThat(getLastManifest().getCompleteAfter())
         .isPositive()
         .isLessThanOrEqualTo(last.getTimestamp());
-    assertThat(listStatuses()).anyMatch(ArchiveStatus::getNeedsBase);
+    simulation.runUntil(
+        "a base backup",
+        10_000,
+        () -> listStatuses().stream().noneMatch(ArchiveStatus::getNeedsBase));
+    assertThat(countBases()).isGreaterThan(baseCount);
   }
 
   @Test
@@ -205,6 +216,58 @@ final class ArchiveScriptTest extends ArchiveTestBase {
 
     assertThat(holdReply()).isTrue();
     assertThat(getLastManifest().getCompleteAfter()).isGreaterThanOrEqualTo(lost.getTimestamp());
+  }
+
+  @Test
+  void needsABaseIfAnEarlierCopyReturnsWhileAManifestIsWritten() {
+    simulation.runFor(10_000);
+    Map<String, ByteString> copy = Map.copyOf(store.getObjects());
+    Verdict lost = commit(reps.get(1));
+    checker.awaitCaughtUp();
+    IntSupplier manifestPutCount =
+        store.trackPeakPutCount((name, _) -> name.startsWith(ArchiveNames.getManifestDirectory(1)));
+    var _ = getNode().getArchiveGate().holdReplyForAllWrites(_ -> {});
+    simulation.runUntil("the put of a manifest", 2000, () -> manifestPutCount.getAsInt() > 0);
+
+    store.getObjects().keySet().retainAll(copy.keySet());
+
+    assertThat(holdReply()).isTrue();
+    String lastName = store.getObjects().lowerKey(ArchiveNames.getManifestDirectory(1) + "~");
+    assertThat(
+            ArchiveFormat.decodeManifest(lastName, store.getObjects().get(lastName))
+                .getCompleteAfter())
+        .isGreaterThanOrEqualTo(lost.getTimestamp());
+  }
+
+  @Test
+  void keepsTheQueueWhileALeaderWritesToAnEmptyMountPoint() {
+    MemoryObjectStore mountPoint = new MemoryObjectStore(simulation);
+    AtomicBoolean isMounted = new AtomicBoolean(true);
+    int nodeId = getNode().getReadServices().router().findLeaderNodeId(2);
+    cluster.setArchive(
+        process ->
+            ArchiveSettings.createDefault(
+                "memory",
+                createDelegatingStore(
+                    () ->
+                        (isMounted.get() || process.getNodeId() != nodeId ? store : mountPoint)
+                            .connect(process))));
+    restartNodes();
+    simulation.runFor(10_000);
+    for (int i = 0; i < 3; i++) {
+      commit(reps.get(1));
+      checker.awaitCaughtUp();
+    }
+
+    isMounted.set(false);
+    commit(reps.get(1));
+    assertThat(holdReply()).isFalse();
+    assertThat(listStatuses()).anyMatch(status -> status.getError().contains("header"));
+
+    isMounted.set(true);
+    checker.checkArchive();
+    assertThat(getLastManifest().getCompleteAfter()).isZero();
+    assertThat(checker.listArchivedVerdicts()).hasSize(4);
   }
 
   @Test
@@ -263,6 +326,18 @@ final class ArchiveScriptTest extends ArchiveTestBase {
         .filteredOn(entry -> entry.getSettings().getRevokedSubjectsList().contains("thief"))
         .hasSize(SHARD_COUNT)
         .allMatch(entry -> entry.getTimestamp() <= getLastManifest().getTimestamp());
+  }
+
+  private long countBases() {
+    return store.getObjects().keySet().stream().filter(name -> name.endsWith("/base")).count();
+  }
+
+  private static ObjectStore createDelegatingStore(Supplier<ObjectStore> delegate) {
+    return (ObjectStore)
+        Proxy.newProxyInstance(
+            ObjectStore.class.getClassLoader(),
+            new Class<?>[] {ObjectStore.class},
+            (_, method, arguments) -> method.invoke(delegate.get(), arguments));
   }
 
   private void uploadAsImport(SimulatedDevice device) {
