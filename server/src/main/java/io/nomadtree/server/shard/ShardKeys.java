@@ -42,6 +42,8 @@ import java.util.List;
  * 49                            empty: the shard has sent its resolutions to RetryLinkMigration
  * 50                            ArchiveState
  * 51 position                   ArchiveEntry
+ * 52 home nonce timestamp      Resolution, the marker of a waiting retry; see WaitingRetryLinks
+ * 53                            empty: the shard has sent those of its own retries
  * 60                            StoredLeases
  * </pre>
  */
@@ -56,6 +58,7 @@ public final class ShardKeys {
   static final int TIMELINE = 42;
   private static final int TRANSACTIONS = 7;
   private static final int RETRY_LINKS = 48;
+  private static final int WAITING_LINKS = 52;
 
   private ShardKeys() {}
 
@@ -77,10 +80,14 @@ public final class ShardKeys {
       this.code = code;
     }
 
+    public byte[] getPrefixOfAllTerms() {
+      return new KeyBuilder(9).addByte(code).build();
+    }
+
     /** Returns the prefix of the entries for {@code term}, which is empty in most indexes. */
     public byte[] getPrefix(String term) {
       byte[] bytes = term.getBytes(StandardCharsets.UTF_8);
-      return new KeyBuilder(9).addByte(code).addInt(bytes.length).addBytes(bytes).build();
+      return new KeyBuilder(getPrefixOfAllTerms()).addInt(bytes.length).addBytes(bytes).build();
     }
 
     public byte[] getKey(String term, long timestamp) {
@@ -162,6 +169,17 @@ public final class ShardKeys {
 
   public static byte[] getRetryLinksCompleteKey() {
     return new byte[] {49};
+  }
+
+  public static byte[] getWaitingLinkPrefix(TransactionId firstAttempt) {
+    return new KeyBuilder(WAITING_LINKS)
+        .addLong(firstAttempt.getHomeKey())
+        .addLong(firstAttempt.getNonce())
+        .build();
+  }
+
+  public static byte[] getWaitingLinksCompleteKey() {
+    return new byte[] {53};
   }
 
   public static byte[] getNoLegacyIdsKey() {
@@ -276,7 +294,7 @@ public final class ShardKeys {
 
   /** Returns the one-byte prefixes that a home key follows. */
   public static List<Integer> listHomeKeyPrefixes() {
-    return List.of(TRANSACTIONS, RESOLUTIONS, RETRY_LINKS);
+    return List.of(TRANSACTIONS, RESOLUTIONS, RETRY_LINKS, WAITING_LINKS);
   }
 
   public static byte[] getIndexesPrefix() {

@@ -67,8 +67,7 @@ final class TransactionFactReader {
 
   /**
    * Returns the newest retry of {@code first} by its own store that waits with its own claim, or
-   * null. Releases before 0.4.0 stored no marker for it, and a backup omits one that a resolution
-   * has replaced while it ran.
+   * null. Releases before 0.4.0 stored no marker for it.
    */
   private @Nullable TransactionId findWaitingRetry(StoredTransaction first) {
     TransactionId id = first.getVerdict().getTransaction();

@@ -20,6 +20,7 @@ import io.nomadtree.server.proto.TransactionLocation;
 import io.nomadtree.server.storage.KeyValueStore;
 import io.nomadtree.server.storage.Messages;
 import io.nomadtree.server.storage.RangeCursor;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -256,7 +257,7 @@ public final class TransactionStore {
   }
 
   public @Nullable Resolution loadResolution(TransactionId id) {
-    Resolution record = loadResolutionRecord(id);
+    Resolution record = Messages.load(Resolution.parser(), store, ShardKeys.getResolutionKey(id));
     return record != null && record.hasResolvedBy()
         ? record.toBuilder().clearWaitingAttempt().clearWaitingVerdict().build()
         : null;
@@ -264,6 +265,12 @@ public final class TransactionStore {
 
   /** Returns the resolution, the marker of a waiting retry, or null. */
   public @Nullable Resolution loadResolutionRecord(TransactionId id) {
-    return Messages.load(Resolution.parser(), store, ShardKeys.getResolutionKey(id));
+    Resolution record = Messages.load(Resolution.parser(), store, ShardKeys.getResolutionKey(id));
+    if (record != null && (record.hasResolvedBy() || record.hasWaitingAttempt())) {
+      return record;
+    }
+    List<Resolution> links = new ArrayList<>(0);
+    Messages.forEach(Resolution.parser(), store, ShardKeys.getWaitingLinkPrefix(id), links::add);
+    return links.isEmpty() ? null : links.getLast();
   }
 }

@@ -131,7 +131,7 @@ final class ShardLeader {
       new LogPreloader(leadership).start();
     }
     splitter = new Splitter(leadership, router, coordinator, participant, this::handle);
-    new RetryLinkMigration(leadership, router, backups::awaitsRestore).start();
+    RetryLinkMigration.start(leadership, router, backups::awaitsRestore);
     if (leadership.getShardId() == router.getShardId(NodeId.ROOT)) {
       if (!backups.awaitsRestore()) {
         LegacyTransactionIds.storeMarkerIfProven(leadership);

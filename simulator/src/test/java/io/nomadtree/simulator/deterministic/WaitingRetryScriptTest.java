@@ -7,6 +7,13 @@ import io.nomadtree.client.Retry;
 import io.nomadtree.core.Resolutions;
 import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.server.auth.Principal;
+import com.google.protobuf.ByteString;
+import io.nomadtree.protocol.GuardFailure;
+import io.nomadtree.protocol.Verdict;
+import io.nomadtree.server.backup.BackupFormat;
+import io.nomadtree.server.proto.BackupRecord;
+import io.nomadtree.server.proto.StoredTransaction;
+import io.nomadtree.server.shard.ShardKeys;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -78,6 +85,61 @@ class WaitingRetryScriptTest extends ScriptedTestBase {
     syncInOrder(clerk, rep);
     assertThat(getNumber("/west/acme", "stock")).isEqualTo(15);
     assertThat(listInbox()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void retryThatWaitedBeforeTheUpgradePassesOnItsClaim(int homeShardId) {
+    SimulatedDevice clerk = addDeviceOnShard(homeShardId);
+    SimulatedDevice depot = addDevice(Principal.createAdministrator("depot"));
+    commit(office, tx -> tx.add(bolt, "stock", -10));
+    TransactionId sale = queue(tx -> tx.add(bolt, "stock", -10, Bounds.atLeast(0)));
+    sync(rep);
+    BackupOperator.Backup withRefusal = createBackup();
+    commit(depot, tx -> tx.add(bolt, "stock", 10));
+    TransactionId retry = clerk.getDevice().retry(createRetry(sale)).getFirst().id();
+    syncInOrder(clerk, office);
+    TransactionId restock = commit(office, tx -> tx.max(bolt, "stock", 40));
+    restoreAndSyncInOrder(withRefusal, clerk);
+    BackupOperator.Backup backup = createBackup();
+
+    restoreBackup(convertToRelease3(backup));
+    simulation.runFor(MAX_BACKOFF_MILLIS);
+
+    assertThat(listLatestAttempts()).containsExactly(retry);
+    syncInOrder(office, rep);
+    Verdict verdict = getVerdict(queueRetry(createRetry(sale)));
+    assertThat(verdict.getGuardFailure()).isEqualTo(GuardFailure.SUCCESSOR_CONFLICT);
+    assertThat(verdict.getConflict().getTransaction()).isEqualTo(restock);
+  }
+
+  /** Returns {@code backup} without markers, and with receipts in place of claims and stamps. */
+  private static BackupOperator.Backup convertToRelease3(BackupOperator.Backup backup) {
+    ByteString markerPrefix = ByteString.copyFrom(ShardKeys.getResolutionPrefix());
+    List<ByteString> pages =
+        backup.pages().stream()
+            .map(
+                page ->
+                    BackupFormat.encodePage(
+                        BackupFormat.decodePage(page).getRecordsList().stream()
+                            .filter(record -> !record.getEntry().getKey().startsWith(markerPrefix))
+                            .map(record -> record.hasChunk() ? replaceClaims(record) : record)
+                            .toList()))
+            .toList();
+    return new BackupOperator.Backup(backup.timestamp(), backup.horizon(), backup.epochs(), pages);
+  }
+
+  private static BackupRecord replaceClaims(BackupRecord record) {
+    BackupRecord.Builder converted = record.toBuilder();
+    for (StoredTransaction.Builder stored :
+        converted.getChunkBuilder().getChunkBuilder().getTransactionsBuilderList()) {
+      Verdict.Builder verdict = stored.getVerdictBuilder();
+      if (verdict.hasClaim()) {
+        verdict.getReceiptBuilder().setTimestamp(verdict.getClaim().getTimestamp());
+        verdict.clearClaim().clearStamp();
+      }
+    }
+    return converted.build();
   }
 
   private List<TransactionId> listLatestAttempts() {
