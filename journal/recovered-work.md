@@ -94,3 +94,25 @@ saving that the end of receipts does not bring. A flag from the SDK that says wh
   since the order's own `ensure` had created the parent, which needs no grant.
 - **A missed redirect [showed its target](bugs/missed-redirect-reveals-target.md).** It now needs a read grant on the source. The office's retry has one, and so still gets the redirect.
 - **A withdrawn grant on the root covered nodes that were created after the base.** The check skipped the path for such a grant. A restore seed found it, because a lowered base makes later nodes common.
+
+## Retries and dismissals by another store
+
+A model's reading of the rule left four suspicions. Each became a script in `WaitingRetryScriptTest` or `LostReplyScriptTest`.
+
+| Suspicion | Result | Fix |
+|---|---|---|
+| A backup omits the marker of a retry whose first attempt has not returned | True. After a second restore a pending dismissal ended the acknowledged retry, and the inbox was empty | Markers had travelled with the chunk of their first attempt. They now have a span of their own, as plain entries, since pages are restored in any order |
+| Found with it: a resolution during the backup replaces the marker | True. The restored work had no claim | A resolution keeps the marker's fields, and the backup removes what lies above its timestamp |
+| A waiting retry of 0.3.0 by another store passes on no claim | True. The entry was not listed as waiting | `RetryLinkMigration` also sends these to the first attempt's shard. It runs in the background, so a retry in the first seconds after the upgrade or restore can still miss the claim |
+| The server retries a dismissal of committed work without end | True, and also of a retry. The server's retry has the current epoch, and so got `NOT_FOUND`. The retrying device also listed the committed order as waiting for good | One predicate says whether a `resolve` predates the restore. The device gets a resolution that names the first attempt |
+| A commit whose reply was lost gives a wrong value | Only the order can differ, see below | None |
+
+Writing the migrated marker under the resolution's key would have saved a key space, but without the lock it could replace a resolution, and the work could commit twice.
+Markers in an append-only key space would replace both special cases, and also cover a marker that another marker replaces during a backup. That changes the archive's log and was not built.
+
+**A lost reply.** The store uploads the same bytes whether its request or the reply was lost, so the server must give both one verdict, and that is right for the lost request.
+A later `set`, delete or edit that observed the write lacks its observation, waits, and commits behind it. A `max`, a consent, or a write whose observed value matches by chance commits first:
+`add -1` and then `max 40` give 39 instead of 40. No fact is overwritten unseen, and nothing commits twice. A durable flag for "was sent" does not help. Each device that tries to sync during the outage would set it,
+and all its orders would then wait behind any resent stock count.
+
+The first script for the marker failed with the fix too. Its clerk carried no data, so the retry had never committed.

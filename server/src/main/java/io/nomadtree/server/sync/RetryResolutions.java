@@ -7,6 +7,7 @@ import io.nomadtree.protocol.Resolution;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.protocol.TransactionRecord;
+import io.nomadtree.protocol.Verdict;
 import io.nomadtree.protocol.VerdictStatus;
 import io.nomadtree.server.proto.FindDetail;
 import io.nomadtree.server.proto.ShardRequest;
@@ -81,7 +82,24 @@ final class RetryResolutions {
         .thenAccept(
             response ->
                 response.getFind().getRecordsList().stream()
+                    .map(RetryResolutions::resolveIfCommitted)
                     .filter(TransactionRecord::hasResolution)
                     .forEach(consumer));
+  }
+
+  /** A first attempt that had failed only in a lost history resolves its retries itself. */
+  private static TransactionRecord resolveIfCommitted(TransactionRecord first) {
+    Verdict verdict = first.getVerdict();
+    if (verdict.getStatus() != VerdictStatus.COMMITTED) {
+      return first;
+    }
+    TransactionRecord.Builder resolved = first.toBuilder();
+    resolved
+        .getResolutionBuilder()
+        .setTransaction(verdict.getTransaction())
+        .getResolvedByBuilder()
+        .setTransaction(verdict.getTransaction())
+        .setCommitTimestamp(verdict.getTimestamp());
+    return resolved.build();
   }
 }

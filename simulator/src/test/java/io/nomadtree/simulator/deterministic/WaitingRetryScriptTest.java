@@ -85,6 +85,7 @@ class WaitingRetryScriptTest extends ScriptedTestBase {
     syncInOrder(clerk, rep);
     assertThat(getNumber("/west/acme", "stock")).isEqualTo(15);
     assertThat(listInbox()).isEmpty();
+    assertThat(clerk.getDevice().getRefusals()).isEmpty();
   }
 
   @ParameterizedTest
