@@ -16,3 +16,23 @@ Converting the stored names at the upgrade is not possible for an ensured node, 
 
 **Tests.** `UnicodeNameTest.nfcSpellingSelectsAStoredNfdName` is expected to fail. `nfcSubscriptionGetsWhatIsWrittenAtItsPathBesideAStoredNfdName` failed under the first attempt,
 and `nfcGrantDoesNotOpenAStoredNfdSibling` under the second.
+
+## Options that remain
+
+None of these is built or measured. The results follow from [the contract](../../docs/validation.md#guards).
+
+| Option | Result |
+|---|---|
+| Refuse an `insert`, `ensure` or `rename` beside a canonically equivalent name with `NAME_TAKEN` | Each order behind an `ensure` of the NFC spelling goes to the inbox, and its retry fails too. Looking up only the NFD form misses mixed forms, so it needs an index of normalized names or a scan of the siblings. A device that carries only the NFC path cannot predict it |
+| Forward that `ensure` to the stored node | The first attempt again: the order lies at a path that the rep's grant and subscription do not cover |
+| Rename all stored names to NFC | Right for inserted nodes. A renamed ensured node keeps the ID of its old name, so each later `ensure` of the NFC name fails with `NAME_TAKEN` |
+| A command that converts the stored names, by kind of node | Preferred. It removes the cause, and no sync pays for it |
+
+The command reads one snapshot, lists each name that is not NFC, and converts it in one transaction, children first.
+
+1. It renames an inserted node. Paths, subscriptions and grants in the old spelling still select it, because they cover the NFC spelling. A grant in NFC begins to cover it, so the listing must say so.
+2. For an ensured node, it ensures the NFC sibling, copies the fields, moves the inserted children, repeats this for the ensured children, and merges the old node into the new one. Queued additions and inserts are then forwarded.
+   `mergeWithChildren` does all that for descendants, but accepts no ensured duplicate. Lifting that limit would keep the command small.
+3. Where both spellings exist, it reports the pair and changes nothing, since only a person knows whether they are one account.
+
+A queued `ensure` of the old spelling can bring that name back, so the command must be repeatable, and run again once the outboxes of earlier SDKs have drained.

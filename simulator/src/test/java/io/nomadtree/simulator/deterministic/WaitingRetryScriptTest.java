@@ -2,14 +2,14 @@ package io.nomadtree.simulator.deterministic;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.nomadtree.client.Bounds;
 import io.nomadtree.client.Retry;
 import io.nomadtree.core.Resolutions;
-import io.nomadtree.protocol.TransactionId;
-import io.nomadtree.server.auth.Principal;
-import com.google.protobuf.ByteString;
 import io.nomadtree.protocol.GuardFailure;
+import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.protocol.Verdict;
+import io.nomadtree.server.auth.Principal;
 import io.nomadtree.server.backup.BackupFormat;
 import io.nomadtree.server.proto.BackupRecord;
 import io.nomadtree.server.proto.StoredTransaction;
