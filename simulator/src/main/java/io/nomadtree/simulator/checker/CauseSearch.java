@@ -112,13 +112,22 @@ final class CauseSearch {
     return cause == null ? new NoCause() : cause;
   }
 
-  /** Returns all writes, of any age, of the facts from which the search starts. */
-  List<Write> listInvolvedWrites() {
+  /**
+   * Returns what a verdict of waiting work can name: the newest change of a failed fact, or the
+   * ending of an involved node.
+   */
+  List<Write> listWaitingCauses() {
     return facts.stream()
+        .filter(
+            fact -> failedFacts.contains(fact) || !tree.getHistory(fact).getValue().getBoolean())
         .flatMap(fact -> tree.listHistories(fact).stream())
-        .flatMap(history -> history.getVersionsAbove(0).stream())
-        .map(Version::write)
-        .filter(write -> !write.transaction().equals(chain.getEntry()))
+        .flatMap(
+            history ->
+                history.getVersionsAbove(0).reversed().stream()
+                    .filter(Version::isChange)
+                    .map(Version::write)
+                    .filter(write -> !write.transaction().equals(chain.getEntry()))
+                    .limit(1))
         .distinct()
         .toList();
   }

@@ -29,8 +29,8 @@ final class DeviceLoader {
   /** The last verdict that the device received for each transaction, of any epoch. */
   private final Map<TransactionId, Verdict> lastVerdicts = new HashMap<>();
 
-  /** The commits of the device that this epoch lacks so far. */
-  private final Set<TransactionEntry> lostCommits = new LinkedHashSet<>();
+  /** The commits and the waiting work of the device that this epoch lacks so far. */
+  private final Set<TransactionEntry> lostWork = new LinkedHashSet<>();
 
   /** The tokens since the last completed sync. The last is the current one. */
   private final List<Grants> recentGrants = new ArrayList<>();
@@ -42,6 +42,7 @@ final class DeviceLoader {
   private int syncStartGrantsIndex;
   private int replicaEpoch;
   private int requestEpoch;
+  private boolean hasSentClaim;
   private long watermark;
   private long highestCommitTimestamp;
 
@@ -89,6 +90,7 @@ final class DeviceLoader {
   private void addUpload(UploadEvent upload, long timeNanos) {
     TransactionEntry.Sender sender = new TransactionEntry.Sender(device, recentGrants.getLast());
     requestEpoch = upload.getEpoch();
+    hasSentClaim |= upload.getClaimsCount() > 0;
     boolean canHaveEffect = requestEpoch == 0 || history.descendsFrom(requestEpoch);
     for (SentTransaction sent : upload.getTransactionsList()) {
       TransactionEntry entry = history.addTransaction(sent);
@@ -140,14 +142,16 @@ final class DeviceLoader {
                 .build()
             : last.getClaim();
     // An SDK before 0.4.0 sends no claims.
-    if (upload.claim() != null && !upload.claim().equals(expected)) {
+    if (upload.claim() == null
+        ? hasSentClaim && (hasCommitted || Verdicts.isWaiting(last))
+        : !upload.claim().equals(expected)) {
       findings.report(
           Promise.DURABLE_ORDER,
           "%s resends %s with %s, but its first commit gives %s"
               .formatted(
                   device.getName(),
                   entry,
-                  Verdicts.formatClaim(upload.claim()),
+                  upload.claim() == null ? "no claim" : Verdicts.formatClaim(upload.claim()),
                   Verdicts.formatClaim(expected)));
     }
   }
@@ -166,12 +170,12 @@ final class DeviceLoader {
 
     if (!history.holdsVerdict(verdict)) {
       entry.addLostVerdict(verdict.getEpoch());
-      if (verdict.getStatus() == VerdictStatus.COMMITTED) {
-        lostCommits.add(entry);
+      if (verdict.getStatus() == VerdictStatus.COMMITTED || Verdicts.isWaiting(verdict)) {
+        lostWork.add(entry);
       }
       return;
     }
-    lostCommits.remove(entry);
+    lostWork.remove(entry);
     Verdict first = entry.hasVerdict() ? entry.getVerdict() : verdict;
     findings.addCount(Counter.REPEATED_VERDICTS, entry.hasVerdict() ? 1 : 0);
     boolean isEqual = Verdicts.areEqual(first, verdict);
@@ -218,12 +222,12 @@ final class DeviceLoader {
           "device " + device.getName() + " recorded the end of a sync without its start");
     }
     requireWatermark(replica, highestCommitTimestamp, "its own commit");
-    for (TransactionEntry lost : lostCommits) {
+    for (TransactionEntry lost : lostWork) {
       findings.report(
           Promise.DURABLE_ORDER,
           device.getName() + " completed a sync after a restore without resending " + lost);
     }
-    lostCommits.clear();
+    lostWork.clear();
     findings.addCount(Counter.SYNCS, 1);
     history.addObservation(
         new Observation.Replica(

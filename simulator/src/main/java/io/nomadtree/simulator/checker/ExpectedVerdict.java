@@ -135,7 +135,7 @@ final class ExpectedVerdict {
     } else if (failedGuard.error() != null) {
       addError(failedGuard.error(), /* isCertain= */ true);
     } else if (chain.isRecovered()) {
-      failure = createWaitingVerdict(new CauseSearch(tree, chain, evaluation).listInvolvedWrites());
+      failure = createWaitingVerdict(new CauseSearch(tree, chain, evaluation).listWaitingCauses());
     } else {
       failure = createGuardVerdict(new CauseSearch(tree, chain, evaluation).findCause());
     }

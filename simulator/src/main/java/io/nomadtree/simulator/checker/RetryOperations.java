@@ -34,11 +34,20 @@ final class RetryOperations {
 
   /** Returns whether {@code retry} replays all operations of {@code waiting}, and nothing else. */
   static boolean isUnchanged(Transaction waiting, Transaction retry) {
-    return findSourceIndexes(waiting, retry) != null
-        && retry.getOperationsCount()
-            == waiting.getOperationsCount() + (waiting.hasFirstAttempt() ? 0 : 1)
-        && retry.getOperationsList().stream()
-            .allMatch(operation -> operation.hasResolve() || operation.getIsReplayed());
+    Transaction expected = createUnchanged(waiting);
+    return retry.getRedirectsList().equals(expected.getRedirectsList())
+        && listComparableOperations(retry).equals(listComparableOperations(expected));
+  }
+
+  /** A resolve observes nothing, so its {@code is_replayed} changes no guard. */
+  private static List<Operation> listComparableOperations(Transaction retry) {
+    return retry.getOperationsList().stream()
+        .map(
+            operation ->
+                operation.hasResolve()
+                    ? operation.toBuilder().clearIsReplayed().build()
+                    : operation)
+        .toList();
   }
 
   /** Returns a retry of {@code waiting}, without a base, that replays all its operations. */

@@ -4,6 +4,7 @@ import io.nomadtree.protocol.CommittedOperation;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.GuardFailure;
 import io.nomadtree.protocol.OperationKind;
+import io.nomadtree.protocol.Redirect;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.protocol.Value;
@@ -45,14 +46,13 @@ record VerdictChecker(
       if (match != null && guard != null && entry.getVerdict().getGuardFailure() == guard.kind()) {
         displays.checkFailure(chain, guard, match.conflictWrites());
       }
-      if (match != null
-          && entry.getVerdict().hasFoundValue()
-          && entry.getVerdict().getConflictingIndexesCount() == 0) {
-        checkFoundValue(entry, guard);
+      if (match != null && entry.getVerdict().hasFoundValue()) {
+        checkFoundValue(entry, authorization, guard);
       }
       tree.revertTrial();
       if (match != null) {
         checkDependencies(chain);
+        checkListedRedirects(chain, authorization);
       }
     }
     if (match == null) {
@@ -155,10 +155,12 @@ record VerdictChecker(
   }
 
   /** Call it while the tree has the effects of the operations before the failed one. */
-  private void checkFoundValue(TransactionEntry entry, @Nullable FailedGuard guard) {
+  private void checkFoundValue(
+      TransactionEntry entry, Authorization authorization, @Nullable FailedGuard guard) {
     Verdict verdict = entry.getVerdict();
     if (guard == null
         || verdict.hasDependsOn()
+        || verdict.getConflictingIndexesCount() > 0
         || (guard.kind() != GuardFailure.VALUE_CHANGED
             && guard.kind() != GuardFailure.POSITION_CHANGED)
         || !hasCurrentValue(guard.facts().iterator().next(), verdict.getFoundValue())) {
@@ -167,12 +169,33 @@ record VerdictChecker(
           Promise.JUSTIFIED_REFUSAL,
           "its edit would not have overwritten the found value "
               + ModelValues.formatValue(verdict.getFoundValue()));
+    } else if (authorization.checkRead(guard.facts().iterator().next().nodeId())
+        == Authorization.Certainty.NO) {
+      report(entry, Promise.ACCESS_CONTROL, "its found value is outside the read grants");
     }
   }
 
   private boolean hasCurrentValue(Fact fact, Value value) {
     List<ModelNode> nodes = Stream.ofNullable(tree.findNode(fact.nodeId())).toList();
     return DisplayedTree.ofSnapshot(nodes, Long.MAX_VALUE).hasValue(fact, value);
+  }
+
+  /**
+   * A verdict lists only missed redirects whose sources its token may read, and none if it has a
+   * claim.
+   */
+  private void checkListedRedirects(Chain chain, Authorization authorization) {
+    for (Redirect redirect : chain.getEntry().getVerdict().getDependencyRedirectsList()) {
+      if (chain.isRecovered()
+          || !RedirectRule.listMissedRedirects(tree, history, chain).contains(redirect)
+          || authorization.checkRead(redirect.getFrom()) == Authorization.Certainty.NO) {
+        report(
+            chain.getEntry(),
+            Promise.JUSTIFIED_REFUSAL,
+            "it must not list the redirect of node "
+                + Identifiers.formatNodeId(redirect.getFrom()));
+      }
+    }
   }
 
   /** A retry inherits the redirects of the dependencies that its verdict lists. */

@@ -57,6 +57,10 @@ final class Verdicts {
         };
   }
 
+  static boolean isWaiting(Verdict verdict) {
+    return verdict.getStatus() == VerdictStatus.INVALID && verdict.hasClaim();
+  }
+
   static boolean isRedacted(CommittedOperation operation) {
     return operation.equals(redact(operation));
   }
