@@ -73,7 +73,8 @@ class LostMajorityScenarioTest {
 
     void run() {
       populateTree();
-      for (int loss = random.nextInt(2); loss >= 0; loss--) {
+      int lossCount = 1 + random.nextInt(2);
+      for (int lossIndex = 0; lossIndex < lossCount; lossIndex++) {
         runLoadWithFaults();
         loseMajority();
         List<TransactionId> survivorIds = restoreCluster();
@@ -86,6 +87,7 @@ class LostMajorityScenarioTest {
         List<TransactionId> finalIds = new ArrayList<>(readWholeOrders());
         for (TransactionRecord entry : listInbox()) {
           // Work that had waited after one restore needs a person if the next one loses its retry.
+          assertThat(lossIndex).as("earlier losses before %s", entry.getVerdict()).isPositive();
           assertThat(entry.getVerdict().getError().getCode())
               .isEqualTo(ErrorCode.FAILED_BEFORE_RESTORE);
           assertThat(entry.getVerdict().hasClaim()).isTrue();
