@@ -1,5 +1,22 @@
 # Checks of the promises on real processes
 
+## The archive and restores, at c400c124
+
+This is a model's check. The model wrote none of the code, except for the fix in 0049403c. Its own scripts recorded the clients' requests and replies,
+and compared them with the tree, the feed and each device's view. Each run had three nodes with TLS and rules, and three or four Java devices.
+
+| Run | Result |
+|---|---|
+| Kills, pauses and splits, then the cluster destroyed under load and restored, twice; before and after the fix | All JSON transactions, imports, revocations and delivered events were there. 1,427 and 1,470 orders, each once, with correct sums |
+| An idle device after those restores | It downloaded 15 to 22 kB, and its scope has over 110 kB. Two of twelve syncs of busy devices downloaded everything; their cursors were not compared with the cut |
+| `--at`, `--except`, `--test`, an interrupted restore, a damaged and a missing segment, a missing and a wrong key, a missing directory, the old cluster restarted | As documented |
+| **An empty mount point, and then the archive again** | **No restore reached commits with `archived: true`.** [Fixed](archive.md#wrong-guesses) |
+| A plain backup, the server's retries, and bulk actions with dry runs | As documented |
+| One dead node and a clean reboot; a lost majority with an archive, and with `cluster salvage` | No order was lost or doubled |
+| 0.3.0 with queued work upgraded, the archive turned on and restored, and a backup of 0.3.0 restored | All 1,062 orders, each once |
+
+Not checked: S3, a real network file system, the TypeScript SDK, the console, retention, long outages, `SUCCESSOR_CONFLICT`, and a large fleet.
+
 ## The new data path, at 7dbfd1b8
 
 This is a model's review. The reviewing model wrote none of the code under review, except for the fixes below. After c3e09b0,
