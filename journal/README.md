@@ -102,6 +102,7 @@ the [manual](../README.md#documentation) describes today's. [bugs/](bugs) has th
 - [Congestion collapse, and slow readers](congestion-collapse.md)
 - [The Java work of one sync](request-cpu.md)
 - [Platform speed: storage, log, threads and JVM](platform-speed.md)
+- [Faults of real deployments](deployments.md)
 - [Warming up the JVM, and its options](jvm-warm-up.md)
 
 ## Measurements

@@ -88,12 +88,12 @@ public final class Main {
                 .formatted(argument, System.getProperty("native.encoding")));
       }
     }
-    int exitCode = new CommandLine.RunLast().execute(parsed);
     CommandLine command = parsed.asCommandLineList().getLast();
     try {
+      int exitCode = new CommandLine.RunLast().execute(parsed);
       checkOutput(command);
       return exitCode;
-    } catch (IOException e) {
+    } catch (IOException | LinkageError e) {
       return reportFailure(e, command);
     }
   }
@@ -116,7 +116,7 @@ public final class Main {
     return ExitCode.USAGE;
   }
 
-  private static int reportFailure(Exception failure, CommandLine command) {
+  private static int reportFailure(Throwable failure, CommandLine command) {
     command.getErr().println("nomadtree: " + Failures.describe(failure));
     if (System.getenv("NOMADTREE_DEBUG") != null) {
       failure.printStackTrace(command.getErr());

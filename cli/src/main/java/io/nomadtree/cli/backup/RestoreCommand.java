@@ -1,5 +1,6 @@
 package io.nomadtree.cli.backup;
 
+import io.nomadtree.server.runtime.NativeLibraries;
 import io.nomadtree.cli.ConnectionOptions;
 import io.nomadtree.cli.S3Options;
 import io.nomadtree.core.NomadtreeException;
@@ -81,6 +82,7 @@ public final class RestoreCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    NativeLibraries.loadZstd();
     int parallelism =
         transfer.getParallelism(isVerifyOnly ? 0 : connection.resolve().urls().size());
     ObjectStoreLocation location = s3.createLocation(source);

@@ -1,5 +1,6 @@
 package io.nomadtree.cli.backup;
 
+import io.nomadtree.server.runtime.NativeLibraries;
 import io.nomadtree.cli.ClusterKeyOptions;
 import io.nomadtree.cli.ConnectionOptions;
 import io.nomadtree.core.Timestamps;
@@ -64,6 +65,7 @@ public final class SalvageCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    NativeLibraries.loadZstd();
     AdminClient client = new AdminClient(connection.resolve());
     ClusterKey key = keyOptions.readKey(connection);
     Map<Integer, String> urlsByNodeId = listRunningNodes(client);

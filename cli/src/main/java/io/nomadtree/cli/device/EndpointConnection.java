@@ -1,5 +1,6 @@
 package io.nomadtree.cli.device;
 
+import io.nomadtree.server.runtime.NativeLibraries;
 import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
 import io.nomadtree.cli.ConnectionOptions;
@@ -32,6 +33,7 @@ public final class EndpointConnection implements Connection {
 
   /** A file that cannot be read fails the request with an {@link UncheckedIOException}. */
   public static ClientOptions createClientOptions(ConnectionOptions options) {
+    NativeLibraries.loadZstd();
     EndpointConnection connection = new EndpointConnection(options);
     return new ClientOptions(
         () -> connection.resolveEndpoint().urls(),

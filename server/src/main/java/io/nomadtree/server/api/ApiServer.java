@@ -1,5 +1,6 @@
 package io.nomadtree.server.api;
 
+import io.nomadtree.server.runtime.Failures;
 import io.nomadtree.server.auth.TokenIssuer;
 import io.nomadtree.server.auth.TokenVerifier;
 import io.nomadtree.server.metrics.NodeMetrics;
@@ -74,6 +75,7 @@ public final class ApiServer implements AutoCloseable {
                             .setFileCachingEnabled(false)
                             .setClassPathResolvingEnabled(false)))
             .build();
+    vertx.exceptionHandler(ApiServer::reportUnhandledFailure);
     codecPool = startCodecPool(threadCount + 1);
     Admission admission =
         new Admission(limits, () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()));
@@ -118,6 +120,11 @@ public final class ApiServer implements AutoCloseable {
   public void close() {
     awaitResult(vertx.close());
     codecPool.shutdown();
+  }
+
+  private static void reportUnhandledFailure(Throwable failure) {
+    Failures.escalateLinkageError(failure);
+    LOGGER.error("A task of an event loop failed", failure);
   }
 
   /** A thread that a download's task started would inherit that thread's nice value. */
@@ -193,6 +200,7 @@ public final class ApiServer implements AutoCloseable {
 
     /** Devices lose their links all the time, so this is no warning. */
     private static void logConnectionFailure(Throwable failure) {
+      Failures.escalateLinkageError(failure);
       LOGGER.debug("A connection failed", failure);
     }
   }

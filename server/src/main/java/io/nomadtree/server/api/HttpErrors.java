@@ -27,6 +27,7 @@ final class HttpErrors {
           ? detail
           : detail.toBuilder().setMessage(message.substring(0, MAX_MESSAGE_LENGTH) + "...").build();
     }
+    Failures.escalateLinkageError(failure);
     LOGGER.error("A request failed", failure);
     return new NomadtreeException(ErrorCode.INTERNAL, "internal error; see the node's log")
         .toDetail();

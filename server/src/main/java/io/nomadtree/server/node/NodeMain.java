@@ -1,5 +1,6 @@
 package io.nomadtree.server.node;
 
+import io.nomadtree.server.runtime.NativeLibraries;
 import io.nomadtree.protocol.ReplicaStatus;
 import io.nomadtree.server.runtime.Failures;
 import io.nomadtree.server.runtime.SystemEnvironment;
@@ -54,11 +55,13 @@ public final class NodeMain {
     } else {
       Logging.logToFile(configuration.nodeId(), logFile);
     }
+    Thread.setDefaultUncaughtExceptionHandler(NodeMain::handleUncaughtException);
     int warmUpSeconds = Integer.getInteger(WARM_UP_SECONDS_PROPERTY, DEFAULT_WARM_UP_SECONDS);
     SystemEnvironment environment = new SystemEnvironment();
     environment.setWarmingUp(warmUpSeconds > 0);
     Node node;
     try {
+      NativeLibraries.loadZstd();
       node =
           Node.start(
               configuration,
@@ -94,6 +97,13 @@ public final class NodeMain {
     } else {
       Thread.currentThread().join();
     }
+  }
+
+  private static void handleUncaughtException(Thread thread, Throwable failure) {
+    if (failure instanceof LinkageError) {
+      SystemEnvironment.haltProcess(failure);
+    }
+    LOGGER.error("Thread {} failed", thread.getName(), failure);
   }
 
   private static void warmUp(Node node, NodeConfiguration configuration, Duration timeout) {

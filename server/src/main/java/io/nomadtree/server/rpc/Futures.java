@@ -1,5 +1,6 @@
 package io.nomadtree.server.rpc;
 
+import io.nomadtree.server.runtime.Failures;
 import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.server.runtime.Scheduler;
@@ -50,6 +51,7 @@ public final class Futures {
       LOGGER.warn("Read failed", cause);
       return new NomadtreeException(ErrorCode.UNAVAILABLE, "replica cannot read its store", cause);
     }
+    Failures.escalateLinkageError(cause);
     LOGGER.error("Request failed", cause);
     return new NomadtreeException(ErrorCode.INTERNAL, "internal error: " + cause, cause);
   }

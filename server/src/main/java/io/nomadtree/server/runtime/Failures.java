@@ -8,7 +8,7 @@ import java.nio.file.NotDirectoryException;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 
-/** Turns exceptions into messages for users. */
+/** Classifies exceptions, and turns them into messages for users. */
 public final class Failures {
   private Failures() {}
 
@@ -20,6 +20,17 @@ public final class Failures {
             || failure instanceof UncheckedIOException;
     Throwable cause = failure.getCause();
     return isWrapper && cause != null ? unwrap(cause) : failure;
+  }
+
+  /**
+   * Passes {@code failure} to the thread's handler of uncaught exceptions if it wraps a {@link
+   * LinkageError}. Such an error recurs until the process ends, so a node's handler halts.
+   */
+  public static void escalateLinkageError(Throwable failure) {
+    if (unwrap(failure) instanceof LinkageError error) {
+      Thread thread = Thread.currentThread();
+      thread.getUncaughtExceptionHandler().uncaughtException(thread, error);
+    }
   }
 
   /** Returns one line that names the cause of {@code failure}. */

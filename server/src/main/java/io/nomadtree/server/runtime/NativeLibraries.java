@@ -1,5 +1,6 @@
 package io.nomadtree.server.runtime;
 
+import com.github.luben.zstd.util.Native;
 import java.io.File;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,6 +16,14 @@ public final class NativeLibraries {
   /** Extracts one library and loads it. */
   public interface Loader {
     void loadFrom(String directory) throws Exception;
+  }
+
+  /**
+   * Loads zstd now. Otherwise a static initializer loads it at its first use, and the JVM never
+   * repeats an initializer that has failed.
+   */
+  public static void loadZstd() {
+    loadLibrary("zstd", directory -> Native.load(new File(directory)));
   }
 
   /** Runs {@code loader} with a new temporary directory, and deletes that. */

@@ -198,7 +198,7 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
   }
 
   /** Skips the shutdown hooks, because they would act on the state that the task left behind. */
-  private static void haltProcess(Throwable failure) {
+  public static void haltProcess(Throwable failure) {
     try {
       LOGGER.error("Halting: a task failed", failure);
       System.err.println("nomadtree: halted: " + Failures.describe(failure));

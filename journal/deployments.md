@@ -1,0 +1,14 @@
+# Faults of real deployments
+
+A model tried the kinds of fault that users of similar products report, on 0.3.0. The tests had missed all of them,
+because they run on loopback, with generous limits and new certificates.
+
+## Native libraries
+
+zstd was extracted by a static initializer at the first upload. If the temporary directory was unusable at that moment,
+every later request failed with `NoClassDefFoundError`, while `/ready` was 200. The JVM never repeats an initializer.
+A worker's exception halts the node, but a future had caught this one, and it became one request's `INTERNAL`.
+
+The node now loads zstd at its start, as do the commands that sync or read backups. Loading it in every command was
+rejected: `cluster status` would then need a writable temporary directory. The places that turn an unknown exception into
+`INTERNAL` pass a `LinkageError` to the handler of uncaught exceptions, which halts only in a node's process.
