@@ -12,3 +12,16 @@ A worker's exception halts the node, but a future had caught this one, and it be
 The node now loads zstd at its start, as do the commands that sync or read backups. Loading it in every command was
 rejected: `cluster status` would then need a writable temporary directory. The places that turn an unknown exception into
 `INTERNAL` pass a `LinkageError` to the handler of uncaught exceptions, which halts only in a node's process.
+
+## File descriptors
+
+Connections could take three quarters of the limit. With 1,024 descriptors and 24 shards the node held 300 before its first
+connection, and halted with "Too many open files".
+
+| Option | Result |
+|---|---|
+| A formula from the shard count | Rejected: splits add shards, and table files grow with the data |
+| RocksDB's `max_open_files` | Rejected: it applies to each store, and evicts the indexes that reads need |
+| Count the open descriptors each second, and give connections the rest | Chosen. A count lists `/proc/self/fd`, so it is skipped if the limit is four times `maxConnections`, as with the systemd unit |
+
+The shares of streams and queued syncs follow the lowered limit, or streams could take every connection.

@@ -40,8 +40,12 @@ final class AcceptQueue extends ChannelInboundHandlerAdapter {
       CompletableFuture<Void> listening) {
     this.listening = listening;
     this.connections = connections;
-    capacity = Math.max(MIN_CAPACITY, maxConnectionCount / 8);
+    capacity = computeCapacity(maxConnectionCount);
     remainingWindow = WINDOW_PER_EVENT_LOOP * eventLoopCount;
+  }
+
+  static int computeCapacity(int maxConnectionCount) {
+    return Math.max(MIN_CAPACITY, maxConnectionCount / 8);
   }
 
   @Override

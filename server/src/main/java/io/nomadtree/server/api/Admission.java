@@ -68,7 +68,10 @@ final class Admission {
               .<ClientKey, Boolean>build()
               .asMap());
 
+  private volatile int connectionLimit;
+
   Admission(ApiLimits limits, LongSupplier monotonicMillis) {
+    connectionLimit = limits.maxConnections();
     this.limits = limits;
     this.monotonicMillis = monotonicMillis;
     int maxSyncCount = limits.maxConcurrentSyncs();
@@ -78,7 +81,16 @@ final class Admission {
     replyBuffers = new ReplyBuffers(limits.stallTimeoutMillis() / EVICTION_TIMEOUT_DIVISOR);
   }
 
+  /** Sets the number of connections of which streams and queued syncs can take a share. */
+  void setConnectionLimit(int limit) {
+    connectionLimit = limit;
+  }
+
   void exportGauges(NodeMetrics metrics) {
+    metrics.addGauge(
+        "nomadtree_connection_limit",
+        "The HTTP connections that maxConnections and the free file descriptors allow.",
+        () -> connectionLimit);
     metrics.addGauge(
         "nomadtree_admission_active_uploads",
         "Syncs that are in their upload.",
@@ -137,7 +149,7 @@ final class Admission {
   private void checkQueueLimits(int addedCount) {
     int queuedCount = workQueue.getWaiterCount() + downloadQueue.getWaiterCount() + addedCount;
     if (queuedCount > limits.maxQueuedSyncs()
-        || queuedCount + streamCount.get() > limits.maxConnections() - limits.maxConnections() / 8
+        || queuedCount + streamCount.get() > connectionLimit - connectionLimit / 8
         || totalQueuedBytes.get() > getCapacityBytes() / 8 * 3) {
       throw new QueueFullException(queuedCount - 1, retrySchedule.reserveDelaySeconds());
     }
@@ -283,7 +295,7 @@ final class Admission {
       totalReservedBytes.addAndGet(-reservedBytes);
       reservedBytes = 0;
       isStream = true;
-      int maxStreamCount = limits.maxConnections() - limits.maxConnections() / 4;
+      int maxStreamCount = connectionLimit - connectionLimit / 4;
       if (streamCount.incrementAndGet() > maxStreamCount) {
         throw new NomadtreeException(
             ErrorCode.OVERLOADED,

@@ -15,8 +15,8 @@ import java.lang.management.ManagementFactory;
  * @param maxConcurrentRequestsPerSubject administrators are exempt
  * @param stallTimeoutMillis how long a TLS handshake can take, and a request or reply body can make
  *     no progress
- * @param maxConnections open HTTP connections. The default leaves a quarter of the process's file
- *     descriptors to the stores and the peers
+ * @param maxConnections open HTTP connections. The default is at most three quarters of the
+ *     process's file descriptors. {@link DescriptorBudget} allows fewer while storage needs more
  */
 public record ApiLimits(
     int maxConcurrentSyncs,

@@ -40,6 +40,7 @@ public final class ApiServer implements AutoCloseable {
   private static final int ACCEPT_BACKLOG = 4_096;
   private static final int MAX_HEADER_BYTES = TokenIssuer.MAX_TOKEN_LENGTH + 4_096;
   private static final long PERMIT_EXPIRY_INTERVAL_MILLIS = 250;
+  private static final long DESCRIPTOR_COUNT_INTERVAL_MILLIS = 1_000;
 
   /** Holds the longest path, 128 names of 255 bytes, with every byte percent-encoded. */
   private static final int MAX_REQUEST_LINE_BYTES = 128 << 10;
@@ -81,6 +82,15 @@ public final class ApiServer implements AutoCloseable {
         new Admission(limits, () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()));
     admission.exportGauges(metrics);
     vertx.setPeriodic(PERMIT_EXPIRY_INTERVAL_MILLIS, _ -> admission.getWorkQueue().expirePermits());
+    DescriptorBudget descriptors = DescriptorBudget.createForProcess(limits.maxConnections());
+    Runnable limitUpdate =
+        () -> {
+          int limit = descriptors.computeConnectionLimit(connections::countConnections);
+          connections.setLimit(limit);
+          admission.setConnectionLimit(limit);
+        };
+    limitUpdate.run();
+    vertx.setPeriodic(DESCRIPTOR_COUNT_INTERVAL_MILLIS, _ -> codecPool.execute(limitUpdate));
     router =
         new RequestRouter(
             service,

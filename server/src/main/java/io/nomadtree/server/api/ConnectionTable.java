@@ -1,5 +1,6 @@
 package io.nomadtree.server.api;
 
+import java.util.List;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.vertx.core.http.HttpConnection;
@@ -17,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * keep devices out. Thread-safe.
  */
 final class ConnectionTable {
-  private final int maxConnectionCount;
+  private int maxConnectionCount;
   private final SequencedSet<Channel> idleConnections = new LinkedHashSet<>();
 
   /** A connection's next request can begin before the previous one has released its resources. */
@@ -38,8 +39,27 @@ final class ConnectionTable {
     registration.run();
     var _ = channel.closeFuture().addListener(_ -> removeConnection(channel));
     if (evicted != null) {
-      evicted.eventLoop().execute(() -> abortChannel(evicted));
+      evictChannel(evicted);
     }
+  }
+
+  synchronized int countConnections() {
+    return idleConnections.size() + requestCountsByBusyConnection.size();
+  }
+
+  /** Changes the limit, and closes the idle connections that exceed it. */
+  void setLimit(int limit) {
+    List<Channel> evicted;
+    synchronized (this) {
+      maxConnectionCount = limit;
+      evicted =
+          idleConnections.stream()
+              .filter(Channel::isRegistered)
+              .limit(Math.max(0, countConnections() - limit))
+              .toList();
+      evicted.forEach(idleConnections::remove);
+    }
+    evicted.forEach(ConnectionTable::evictChannel);
   }
 
   synchronized void beginRequest(HttpConnection connection) {
@@ -58,6 +78,10 @@ final class ConnectionTable {
     }
   }
 
+  private static void evictChannel(Channel channel) {
+    channel.eventLoop().execute(() -> abortChannel(channel));
+  }
+
   private static Channel getChannel(HttpConnection connection) {
     return ((ConnectionBase) connection).channel();
   }
@@ -73,7 +97,7 @@ final class ConnectionTable {
 
   private synchronized @Nullable Channel addAndEvict(Channel channel) {
     idleConnections.addLast(channel);
-    return idleConnections.size() + requestCountsByBusyConnection.size() > maxConnectionCount
+    return countConnections() > maxConnectionCount
         ? idleConnections.removeFirst()
         : null;
   }
