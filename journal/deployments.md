@@ -25,3 +25,12 @@ connection, and halted with "Too many open files".
 | Count the open descriptors each second, and give connections the rest | Chosen. A count lists `/proc/self/fd`, so it is skipped if the limit is four times `maxConnections`, as with the systemd unit |
 
 The shares of streams and queued syncs follow the lowered limit, or streams could take every connection.
+
+## Host names with several addresses
+
+`InetSocketAddress` and `HttpURLConnection` use only a name's first address. `Sockets.connectToAny` starts an attempt for each,
+100 ms apart. In sequence, an address that drops packets would cost the whole connect timeout each time.
+
+The commands keep `HttpURLConnection`, and probe for an address if a name has several. OkHttp would try each by itself, but
+would be a new dependency of the `admin` artifact. An IP address in the URL would lose the `Host` header and the name that TLS verifies.
+The S3 client still uses only the first address.

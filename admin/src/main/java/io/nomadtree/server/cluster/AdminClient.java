@@ -1,5 +1,6 @@
 package io.nomadtree.server.cluster;
 
+import java.net.InetAddress;
 import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
 import io.nomadtree.core.NomadtreeException;
@@ -58,12 +59,12 @@ public final class AdminClient {
   private static final String MEDIA_TYPE = "application/x-protobuf";
 
   private final ClusterEndpoint endpoint;
-  private final @Nullable SSLSocketFactory socketFactory;
+  private final HttpConnector connector;
 
   public AdminClient(ClusterEndpoint endpoint) throws IOException {
     this.endpoint = endpoint;
     Path caFile = endpoint.caFile();
-    socketFactory = caFile == null ? null : createSocketFactory(caFile);
+    connector = new HttpConnector(caFile == null ? null : createSocketFactory(caFile), InetAddress::getAllByName);
   }
 
   /**
@@ -266,14 +267,9 @@ public final class AdminClient {
     return ClusterStatus.merge(nodes, responses);
   }
 
-  /** Uses HttpURLConnection, which unlike HttpClient adds no TLS set-up to a command's start. */
   private HttpURLConnection openConnection(String url, String token, int readTimeoutMillis)
       throws IOException {
-    HttpURLConnection connection = (HttpURLConnection) URI.create(url).toURL().openConnection();
-    if (connection instanceof HttpsURLConnection secureConnection && socketFactory != null) {
-      secureConnection.setSSLSocketFactory(socketFactory);
-    }
-    connection.setConnectTimeout(STATUS_TIMEOUT_MILLIS);
+    HttpURLConnection connection = connector.openConnection(URI.create(url));
     connection.setReadTimeout(readTimeoutMillis);
     connection.setInstanceFollowRedirects(false);
     connection.setRequestProperty("Authorization", "Bearer " + token);

@@ -1,5 +1,8 @@
 package io.nomadtree.server.network;
 
+import java.util.List;
+import java.net.UnknownHostException;
+import java.net.InetAddress;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.handler.ssl.SslContext;
 import io.nomadtree.server.auth.ClusterKey;
@@ -155,17 +158,11 @@ final class ConnectionFactory {
 
   /** Resolves the host name anew, and blocks. */
   private static SocketChannel openSocket(InetSocketAddress address) throws IOException {
-    InetSocketAddress resolved = new InetSocketAddress(address.getHostString(), address.getPort());
-    if (resolved.isUnresolved()) {
-      throw new IOException("the host name does not resolve");
-    }
-    SocketChannel socket = SocketChannel.open();
     try {
-      socket.socket().connect(resolved, CONNECT_TIMEOUT_MILLIS);
-      return socket;
-    } catch (IOException e) {
-      socket.close();
-      throw e;
+      List<InetAddress> addresses = List.of(InetAddress.getAllByName(address.getHostString()));
+      return Sockets.connectToAny(addresses, address.getPort(), CONNECT_TIMEOUT_MILLIS);
+    } catch (UnknownHostException e) {
+      throw new IOException("the host name does not resolve", e);
     }
   }
 }
