@@ -34,3 +34,9 @@ The shares of streams and queued syncs follow the lowered limit, or streams coul
 The commands keep `HttpURLConnection`, and probe for an address if a name has several. OkHttp would try each by itself, but
 would be a new dependency of the `admin` artifact. An IP address in the URL would lose the `Host` header and the name that TLS verifies.
 The S3 client still uses only the first address.
+
+## Silent intervals
+
+The docs asked a proxy to allow 30 s. The feed command, the heartbeat and the queue each waited exactly that long, and
+`waitMillis` could reach nginx's 60 s. All four now share one constant of 20 s. `feed --follow` also had the 30 s retry timeout of
+the short commands. It now retries without end, but only after its first page, so that a wrong URL still fails.

@@ -17,7 +17,7 @@ export type SyncStatus =
   | { readonly state: "connecting" | "online" }
   | { readonly state: "offline" | "failed"; readonly error: unknown };
 
-/** Applies after the first frame. The server sends a heartbeat every 30 seconds. */
+/** Applies after the first frame. The server sends a heartbeat every 20 seconds. */
 const WATCH_IDLE_TIMEOUT_MILLIS = 75_000;
 const FAILURE_DELAY_MILLIS = 30_000;
 

@@ -1,5 +1,6 @@
 package io.nomadtree.server.cluster;
 
+import java.util.function.Consumer;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.nomadtree.core.NomadtreeException;
@@ -34,11 +35,23 @@ public final class JsonClient {
 
   private final List<String> urls;
   private final AdminClient connections;
+  private final Duration retryTimeout;
+  private @Nullable Consumer<Exception> outageListener;
   private int urlIndex;
 
   public JsonClient(ClusterEndpoint endpoint) throws IOException {
+    this(endpoint, RETRY_TIMEOUT);
+  }
+
+  JsonClient(ClusterEndpoint endpoint, Duration retryTimeout) throws IOException {
+    this.retryTimeout = retryTimeout;
     urls = endpoint.urls();
     connections = new AdminClient(endpoint);
+  }
+
+  /** From now on, a request that reaches its retry timeout calls {@code listener} and goes on. */
+  public void retryWithoutTimeout(Consumer<Exception> listener) {
+    outageListener = listener;
   }
 
   /** Leaves out the parameters whose value is null. */
@@ -77,11 +90,17 @@ public final class JsonClient {
         return sendWhileHealthy(urls.get(urlIndex), target, body);
       } catch (IOException | NomadtreeException e) {
         if (deadlineNanos == null) {
-          deadlineNanos = System.nanoTime() + RETRY_TIMEOUT.toNanos();
+          deadlineNanos = System.nanoTime() + retryTimeout.toNanos();
         }
-        if ((e instanceof NomadtreeException error && !error.isTransient())
-            || System.nanoTime() - deadlineNanos > 0) {
+        if (e instanceof NomadtreeException error && !error.isTransient()) {
           throw e;
+        }
+        if (System.nanoTime() - deadlineNanos >= 0) {
+          if (outageListener == null) {
+            throw e;
+          }
+          outageListener.accept(e);
+          deadlineNanos = null;
         }
         urlIndex = (urlIndex + 1) % urls.size();
         Thread.sleep(RETRY_DELAY);
@@ -147,14 +166,22 @@ public final class JsonClient {
     try (InputStream input =
         isSuccess ? connection.getInputStream() : connection.getErrorStream()) {
       if (input == null || !"application/json".equals(connection.getContentType())) {
-        throw new IOException("HTTP status " + statusCode + " from a server that is not a node");
+        throw createForeignReplyFailure(statusCode);
       }
       JsonNode reply = Json.parse(input.readAllBytes());
-      if (!isSuccess) {
-        throw new NomadtreeException(
-            ErrorCode.valueOf(reply.path("code").asText()), reply.path("message").asText());
+      if (isSuccess) {
+        return reply;
       }
-      return reply;
+      // A gateway can have JSON errors of its own.
+      var code = ErrorCode.getDescriptor().findValueByName(reply.path("code").asText());
+      if (code == null) {
+        throw createForeignReplyFailure(statusCode);
+      }
+      throw new NomadtreeException(ErrorCode.valueOf(code), reply.path("message").asText());
     }
+  }
+
+  private static IOException createForeignReplyFailure(int statusCode) {
+    return new IOException("HTTP status " + statusCode + " from a server that is not a node");
   }
 }

@@ -1,5 +1,6 @@
 package io.nomadtree.cli.office;
 
+import io.nomadtree.server.api.ApiLimits;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.nomadtree.protocol.SequenceRequest;
@@ -17,7 +18,6 @@ import picocli.CommandLine.Option;
 @Command(name = "feed", description = "Print the change feed as JSON lines, in commit order.")
 public final class FeedCommand extends JsonLinesCommand {
   private static final int PAGE_SIZE = 1000;
-  private static final int WAIT_MILLIS = 30_000;
 
   @Option(names = "--cursor", paramLabel = "CURSOR", description = "Start after this event.")
   private @Nullable String cursor;
@@ -55,10 +55,14 @@ public final class FeedCommand extends JsonLinesCommand {
     query.put("path", path);
     query.put("label", label);
     query.put("limit", PAGE_SIZE);
-    query.put("waitMillis", isFollowing ? WAIT_MILLIS : 0);
+    query.put("waitMillis", isFollowing ? ApiLimits.MAX_SILENCE_MILLIS : 0);
     JsonNode page;
     do {
       page = client.get("/v1/feed", query);
+      // Only now, so that a wrong URL or authority still ends the command.
+      if (isFollowing) {
+        client.retryWithoutTimeout(this::reportRetry);
+      }
       // The acknowledgement below clears lostAfter.
       if (page.has("lostAfter")) {
         ObjectNode notice = Json.createObject().put("lostAfter", page.get("lostAfter").asText());

@@ -1,5 +1,6 @@
 package io.nomadtree.cli.office;
 
+import io.nomadtree.server.runtime.Failures;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.nomadtree.cli.ConnectionOptions;
 import io.nomadtree.cli.Main;
@@ -25,6 +26,10 @@ abstract class JsonLinesCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     printPages(new JsonClient(connection.resolve()));
     return ExitCode.OK;
+  }
+
+  void reportRetry(Exception failure) {
+    spec.commandLine().getErr().println("nomadtree: still retrying: " + Failures.describe(failure));
   }
 
   /** Returns once {@code items} are flushed, and throws if the output is closed or full. */

@@ -27,6 +27,9 @@ public record ApiLimits(
     int maxConcurrentRequestsPerSubject,
     int stallTimeoutMillis,
     int maxConnections) {
+  /** How long a waiting reply stays silent. Proxies commonly time out after 30 s or 60 s. */
+  public static final int MAX_SILENCE_MILLIS = 20_000;
+
   private static final int DEFAULT_MAX_CONNECTIONS = 65_536;
 
   public ApiLimits {

@@ -25,9 +25,6 @@ import org.jspecify.annotations.Nullable;
 final class SyncPermits {
   private static final long MIN_STATUS_INTERVAL_MILLIS = 900;
 
-  /** Half of the read timeout of common proxies. */
-  private static final long MAX_STATUS_INTERVAL_MILLIS = 30_000;
-
   /** Keeps the frames of a whole queue at a few hundred a second, whatever its length. */
   private static final long STATUS_INTERVAL_MILLIS_PER_POSITION = 10;
 
@@ -185,7 +182,7 @@ final class SyncPermits {
           Math.clamp(
               position * STATUS_INTERVAL_MILLIS_PER_POSITION,
               MIN_STATUS_INTERVAL_MILLIS,
-              MAX_STATUS_INTERVAL_MILLIS);
+              ApiLimits.MAX_SILENCE_MILLIS);
       statusSender.accept(
           QueueStatus.newBuilder()
               .setPosition(position)

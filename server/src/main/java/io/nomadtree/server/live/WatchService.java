@@ -1,5 +1,6 @@
 package io.nomadtree.server.live;
 
+import io.nomadtree.server.api.ApiLimits;
 import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.core.Scope;
 import io.nomadtree.protocol.ErrorCode;
@@ -27,14 +28,14 @@ import java.util.stream.Stream;
 
 /**
  * The live-update streams of one node. While it has any, it polls the shards for changed paths and
- * notifies the streams whose scope includes one. An idle stream costs one heartbeat every 30
+ * notifies the streams whose scope includes one. An idle stream costs one heartbeat every 20
  * seconds, and has no timer of its own. The public methods are thread-safe; all state is confined
  * to one scheduler.
  */
 public final class WatchService {
   private static final long POLL_INTERVAL_MILLIS = 100;
   private static final long MIN_NOTIFICATION_INTERVAL_MILLIS = 500;
-  private static final long HEARTBEAT_INTERVAL_MILLIS = 30_000;
+  private static final long HEARTBEAT_INTERVAL_MILLIS = ApiLimits.MAX_SILENCE_MILLIS;
 
   /** It outlasts an election. A node that no shard has answered for this long may be cut off. */
   private static final long MAX_SILENCE_MILLIS = 5000;

@@ -1,5 +1,6 @@
 package io.nomadtree.server.office;
 
+import io.nomadtree.server.api.ApiLimits;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.nomadtree.core.Timestamps;
@@ -34,7 +35,6 @@ final class ChangeFeed {
   private static final int DEFAULT_EVENT_COUNT = 100;
   private static final int MAX_EVENT_COUNT = 10_000;
   private static final int MAX_PAGE_BYTES = 4 << 20;
-  private static final int MAX_WAIT_MILLIS = 60_000;
   private static final long POLL_INTERVAL_MILLIS = 100;
 
   private final ClusterAccess cluster;
@@ -67,7 +67,7 @@ final class ChangeFeed {
   }
 
   static ObjectNode readPage(ClusterAccess cluster, Arguments request, ArchiveGate gate) {
-    long waitMillis = Math.min(request.getCount("waitMillis", 0), MAX_WAIT_MILLIS);
+    long waitMillis = Math.min(request.getCount("waitMillis", 0), ApiLimits.MAX_SILENCE_MILLIS);
     long deadlineNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(waitMillis);
     ChangeFeed feed = new ChangeFeed(cluster, request);
     feed.readEvents(gate, /* isUrgent= */ true);
