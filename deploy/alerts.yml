@@ -88,6 +88,10 @@ groups:
         for: 1m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} reaches {{ $value }} peers only through another node"}
+      - alert: CertificateExpiring
+        expr: nomadtree_certificate_expiry_timestamp_seconds - time() < 14 * 86400
+        labels: {severity: warning}
+        annotations: {summary: "The certificate of {{ $labels.instance }} expires within 14 days"}
       - alert: WrongClock
         expr: abs(nomadtree_clock_error_seconds) > 1 and nomadtree_clock_confirmed == 1
         labels: {severity: warning}

@@ -40,3 +40,12 @@ The S3 client still uses only the first address.
 The docs asked a proxy to allow 30 s. The feed command, the heartbeat and the queue each waited exactly that long, and
 `waitMillis` could reach nginx's 60 s. All four now share one constant of 20 s. `feed --follow` also had the 30 s retry timeout of
 the short commands. It now retries without end, but only after its first page, so that a wrong URL still fails.
+
+## Certificates
+
+TLS libraries present an expired certificate, so only the clients saw the error. The node now finds the earliest expiry on the
+path to its authority. The earliest in both files would be wrong: `ca.pem` can keep an authority that is no longer used.
+
+It polls the contents of the files. A file watch or a modification time can miss a swapped symbolic link, and a signal needs a
+hook in each renewal tool. A renewal writes two files, so a key that does not match is retried at the next poll.
+A certificate without `clientAuth` is still accepted, because it works on a single node.

@@ -1,5 +1,8 @@
 package io.nomadtree.server.api;
 
+import io.vertx.core.net.ServerSSLOptions;
+import java.nio.file.Files;
+import io.vertx.core.buffer.Buffer;
 import io.nomadtree.server.runtime.Failures;
 import io.nomadtree.server.auth.TokenIssuer;
 import io.nomadtree.server.auth.TokenVerifier;
@@ -117,6 +120,14 @@ public final class ApiServer implements AutoCloseable {
     }
   }
 
+  /** Has new connections use the current content of {@code tls}. */
+  public void loadTlsFiles(TlsFiles tls) throws IOException {
+    ServerSSLOptions options = createTlsOptions(tls).getSslOptions();
+    for (HttpServer server : servers) {
+      awaitResult(server.updateSSLOptions(options));
+    }
+  }
+
   /** Stops accepting requests, and gives those in progress up to {@code timeout} to end. */
   public void drainRequests(Duration timeout) {
     awaitResult(
@@ -151,9 +162,9 @@ public final class ApiServer implements AutoCloseable {
     return pool;
   }
 
-  private HttpServerOptions createOptions(InetSocketAddress address, @Nullable TlsFiles tls) {
-    HttpServerOptions options =
-        new HttpServerOptions()
+  private HttpServerOptions createOptions(InetSocketAddress address, @Nullable TlsFiles tls)
+      throws IOException {
+    return (tls == null ? new HttpServerOptions() : createTlsOptions(tls))
             .setHost(address.getAddress().getHostAddress())
             .setPort(address.getPort())
             .setTcpNoDelay(true)
@@ -166,19 +177,21 @@ public final class ApiServer implements AutoCloseable {
             .setHttp2ClearTextEnabled(false)
             .setPerFrameWebSocketCompressionSupported(false)
             .setPerMessageWebSocketCompressionSupported(false);
-    if (tls != null) {
-      options
+  }
+
+  private HttpServerOptions createTlsOptions(TlsFiles tls) throws IOException {
+    HttpServerOptions options =
+        new HttpServerOptions()
           .setSsl(true)
           .setSslHandshakeTimeout(limits.stallTimeoutMillis())
           .setSslHandshakeTimeoutUnit(TimeUnit.MILLISECONDS)
           .setKeyCertOptions(
               new PemKeyCertOptions()
-                  .setCertPath(tls.certificateFile().toString())
-                  .setKeyPath(tls.keyFile().toString()));
-      // BoringSSL's handshake takes a fraction of the CPU of the JDK's.
-      if (OpenSSLEngineOptions.isAvailable()) {
-        options.setSslEngineOptions(new OpenSSLEngineOptions());
-      }
+                  .setCertValue(Buffer.buffer(Files.readAllBytes(tls.certificateFile())))
+                  .setKeyValue(Buffer.buffer(Files.readAllBytes(tls.keyFile()))));
+    // BoringSSL's handshake takes a fraction of the CPU of the JDK's.
+    if (OpenSSLEngineOptions.isAvailable()) {
+      options.setSslEngineOptions(new OpenSSLEngineOptions());
     }
     return options;
   }

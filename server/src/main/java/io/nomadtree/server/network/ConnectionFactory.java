@@ -35,8 +35,8 @@ final class ConnectionFactory {
 
   private final int nodeId;
   private final ClusterKey key;
-  private final @Nullable SslContext acceptorTls;
-  private final @Nullable SslContext connectorTls;
+  private volatile @Nullable SslContext acceptorTls;
+  private volatile @Nullable SslContext connectorTls;
   private final SocketPoller poller;
   private final long processId = RANDOM.nextLong();
   private final ByteBuffer readBuffer = ByteBuffer.allocateDirect(READ_BUFFER_BYTES);
@@ -50,8 +50,15 @@ final class ConnectionFactory {
     this.nodeId = nodeId;
     this.key = key;
     this.poller = poller;
-    acceptorTls = tls == null ? null : tls.createAcceptorContext();
-    connectorTls = tls == null ? null : tls.createConnectorContext();
+    if (tls != null) {
+      loadTlsFiles(tls);
+    }
+  }
+
+  void loadTlsFiles(TlsFiles tls) throws IOException {
+    SslContext acceptor = tls.createAcceptorContext();
+    connectorTls = tls.createConnectorContext();
+    acceptorTls = acceptor;
   }
 
   /** Returns the connections that were open at the last call, or have been created since. */

@@ -71,6 +71,11 @@ public final class TcpTransport implements Transport, AutoCloseable {
     scheduler.execute(this::tick);
   }
 
+  /** Has new connections use the current content of {@code tls}. Invalid files change nothing. */
+  public void loadTlsFiles(TlsFiles tls) throws IOException {
+    factory.loadTlsFiles(tls);
+  }
+
   /** Adds a peer, or changes the address of its next connections. */
   public void setPeerAddress(int peerNodeId, InetSocketAddress address) {
     getLinks(peerNodeId).forEach(link -> link.setAddress(address));

@@ -1,5 +1,8 @@
 package io.nomadtree.server.node;
 
+import java.time.InstantSource;
+import io.nomadtree.server.network.TlsFiles;
+import io.nomadtree.server.network.CertificateMonitor;
 import io.nomadtree.protocol.ClusterMap;
 import io.nomadtree.protocol.ClusterNode;
 import io.nomadtree.protocol.StatusResponse;
@@ -108,6 +111,9 @@ final class Node implements AutoCloseable {
     NodeTuning tuning = configuration.resolveTuning();
     InetAddress listenAddress = configuration.resolveListenAddress();
     ClusterKey key = ClusterKey.read(configuration.clusterKeyFile());
+    TlsFiles tls = configuration.tls();
+    CertificateMonitor certificates =
+        tls == null ? null : new CertificateMonitor(tls, InstantSource.system());
 
     closeAtShutdown(
         DataDirectory.open(configuration.dataDirectory(), layout, nodeId, LOCK_TIMEOUT));
@@ -125,7 +131,7 @@ final class Node implements AutoCloseable {
                 nodeId,
                 layout.listPeerAddresses(),
                 key.deriveKey("peers of " + layout.formatIdentity()),
-                configuration.tls(),
+                tls,
                 environment));
     connections.listen(new InetSocketAddress(listenAddress, member.peerPort()));
     RelayTransport transport = RelayTransport.start(nodeId, environment, connections);
@@ -199,9 +205,27 @@ final class Node implements AutoCloseable {
     api.getMetrics().addArchive(service.getArchiveGate());
     api.getMetrics().addPageCache(service.getReadServices().pages());
     monitor.start(api.getMetrics().getApi());
-    api.listen(new InetSocketAddress(listenAddress, member.apiPort()), configuration.tls());
+    api.listen(new InetSocketAddress(listenAddress, member.apiPort()), tls);
     shutdownSteps.add(() -> api.drainRequests(DRAIN_TIMEOUT));
     shutdownSteps.add(watches::close);
+    if (certificates != null) {
+      monitorCertificates(certificates, connections, api);
+    }
+  }
+
+  private void monitorCertificates(CertificateMonitor monitor, TcpTransport peers, ApiServer api) {
+    api.getMetrics()
+        .addGauge(
+            "nomadtree_certificate_expiry_timestamp_seconds",
+            "When the certificate of this node, or one of its issuers, expires.",
+            () -> (double) monitor.getExpiryTime().getEpochSecond());
+    closeAtShutdown(monitor)
+        .start(
+            files -> {
+              // The transport is first, because it checks that the key matches.
+              peers.loadTlsFiles(files);
+              api.loadTlsFiles(files);
+            });
   }
 
   private ArchiveSettings openArchive(SystemEnvironment environment) throws IOException {
