@@ -49,3 +49,9 @@ path to its authority. The earliest in both files would be wrong: `ca.pem` can k
 It polls the contents of the files. A file watch or a modification time can miss a swapped symbolic link, and a signal needs a
 hook in each renewal tool. A renewal writes two files, so a key that does not match is retried at the next poll.
 A certificate without `clientAuth` is still accepted, because it works on a single node.
+
+## Status behind a load balancer
+
+`cluster status` asked the other nodes at their internal addresses, and concluded "no leader" from its own reachability. It now
+takes their answers from `/v1/cluster/overview`. A URL that the user gave keeps its error, because devices may use it too.
+`salvage` still asks directly, since it needs a connection to each node.

@@ -1,5 +1,9 @@
 package io.nomadtree.server.cluster;
 
+import io.nomadtree.protocol.ClusterNode;
+import java.util.Optional;
+import io.nomadtree.protocol.OverviewResponse;
+import io.nomadtree.protocol.OverviewRequest;
 import java.net.InetAddress;
 import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
@@ -80,21 +84,77 @@ public final class AdminClient {
    * nodes answer at different times, so one round can miss a leadership that is being transferred.
    */
   public ClusterStatus getStatusAfterLeaderChanges() throws IOException {
-    ClusterStatus status = getClusterStatus();
+    return awaitLeaders(this::getClusterStatus);
+  }
+
+  /**
+   * As {@link #getStatusAfterLeaderChanges()}, but the cluster relays the answers of nodes that are
+   * not in the endpoint and cannot be reached from here, as behind a load balancer.
+   */
+  public ClusterStatus getRelayedStatus() throws IOException {
+    return awaitLeaders(this::askNodesAndRelay);
+  }
+
+  private interface StatusSource {
+    ClusterStatus getStatus() throws IOException;
+  }
+
+  private ClusterStatus askNodesAndRelay() throws IOException {
+    Map<String, CompletableFuture<StatusResponse>> replies = new LinkedHashMap<>();
+    ClusterStatus status = getClusterStatus(replies, _ -> false);
+    List<ClusterStatus.Node> unreachableNodes =
+        status.nodes().stream()
+            .filter(node -> node.id() == null && !endpoint.urls().contains(node.url()))
+            .toList();
+    if (unreachableNodes.isEmpty()) {
+      return status;
+    }
+    for (StatusResponse relayed : listRelayedStatuses(status.findAnsweringUrl())) {
+      for (ClusterStatus.Node node : unreachableNodes) {
+        if (status.findMember(node).map(ClusterNode::getId).orElse(0) == relayed.getNodeId()) {
+          replies.put(node.url(), CompletableFuture.completedFuture(relayed));
+        }
+      }
+    }
+    return mergeReplies(replies);
+  }
+
+  private List<StatusResponse> listRelayedStatuses(String url) throws IOException {
+    String token = endpoint.readToken();
+    try {
+      return postRequest(
+              url + "/v1/cluster/overview",
+              token,
+              OverviewRequest.getDefaultInstance(),
+              OverviewResponse.parser())
+          .getStatusesList();
+    } catch (IOException | NomadtreeException _) {
+      // The unreachable nodes keep their own errors.
+      return List.of();
+    }
+  }
+
+  private static ClusterStatus awaitLeaders(StatusSource source) throws IOException {
+    ClusterStatus status = source.getStatus();
     long deadlineNanos = System.nanoTime() + LEADER_CHANGE_TIMEOUT.toNanos();
     while (status.hasAnswer()
         && !status.hasAllLeaders()
         && !status.awaitsFounding()
         && System.nanoTime() - deadlineNanos < 0) {
       Polling.sleep(STATUS_POLL_INTERVAL);
-      status = getClusterStatus();
+      status = source.getStatus();
     }
     return status;
   }
 
   /** Returns as soon as the answers so far satisfy {@code isSufficient}, despite a paused node. */
   ClusterStatus getClusterStatus(Predicate<ClusterStatus> isSufficient) throws IOException {
-    Map<String, CompletableFuture<StatusResponse>> replies = new LinkedHashMap<>();
+    return getClusterStatus(new LinkedHashMap<>(), isSufficient);
+  }
+
+  private ClusterStatus getClusterStatus(
+      Map<String, CompletableFuture<StatusResponse>> replies, Predicate<ClusterStatus> isSufficient)
+      throws IOException {
     ClusterStatus status = askNodes(endpoint.urls(), replies, isSufficient);
     return isSufficient.test(status)
         ? status
@@ -197,9 +257,7 @@ public final class AdminClient {
 
   private <T> T postToAnyNode(String path, Message request, Parser<T> replyParser)
       throws IOException {
-    ClusterStatus status = getClusterStatus(ClusterStatus::hasAnswer).checkHasAnswer();
-    String url =
-        status.nodes().stream().filter(node -> node.id() != null).findFirst().orElseThrow().url();
+    String url = getClusterStatus(ClusterStatus::hasAnswer).checkHasAnswer().findAnsweringUrl();
     return postRequest(url + path, endpoint.readToken(), request, replyParser);
   }
 

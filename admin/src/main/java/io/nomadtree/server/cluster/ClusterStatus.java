@@ -187,6 +187,11 @@ public record ClusterStatus(
         .toList();
   }
 
+  /** Returns the URL of the first node that answered. There must be one. */
+  String findAnsweringUrl() {
+    return nodes.stream().filter(node -> node.id != null).findFirst().orElseThrow().url;
+  }
+
   Map<Integer, String> mapActiveNodeUrls() {
     return streamMembers()
         .filter(member -> member.getState() == ClusterNode.State.ACTIVE)

@@ -41,7 +41,7 @@ final class StatusCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    ClusterStatus status = new AdminClient(connection.resolve()).getStatusAfterLeaderChanges();
+    ClusterStatus status = new AdminClient(connection.resolve()).getRelayedStatus();
     PrintWriter output = spec.commandLine().getOut();
     if (printsJson) {
       output.println(JsonFiles.format(status));
