@@ -1,20 +1,18 @@
 package io.nomadtree.server.cluster;
 
-import io.nomadtree.protocol.ClusterNode;
-import java.util.Optional;
-import io.nomadtree.protocol.OverviewResponse;
-import io.nomadtree.protocol.OverviewRequest;
-import java.net.InetAddress;
 import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
 import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.protocol.AddNodeRequest;
 import io.nomadtree.protocol.ChangeClusterResponse;
+import io.nomadtree.protocol.ClusterNode;
 import io.nomadtree.protocol.ClusterSettings;
 import io.nomadtree.protocol.DrainNodeRequest;
 import io.nomadtree.protocol.ErrorDetail;
 import io.nomadtree.protocol.FoundClusterRequest;
 import io.nomadtree.protocol.FoundClusterResponse;
+import io.nomadtree.protocol.OverviewRequest;
+import io.nomadtree.protocol.OverviewResponse;
 import io.nomadtree.protocol.SequenceRequest;
 import io.nomadtree.protocol.SequenceResponse;
 import io.nomadtree.protocol.SplitShardRequest;
@@ -30,6 +28,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.net.HttpURLConnection;
+import java.net.InetAddress;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -45,11 +44,9 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocketFactory;
 import javax.net.ssl.TrustManagerFactory;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A blocking client for the operator's requests. An error reply throws {@link NomadtreeException},
@@ -68,7 +65,9 @@ public final class AdminClient {
   public AdminClient(ClusterEndpoint endpoint) throws IOException {
     this.endpoint = endpoint;
     Path caFile = endpoint.caFile();
-    connector = new HttpConnector(caFile == null ? null : createSocketFactory(caFile), InetAddress::getAllByName);
+    connector =
+        new HttpConnector(
+            caFile == null ? null : createSocketFactory(caFile), InetAddress::getAllByName);
   }
 
   /**

@@ -1,6 +1,5 @@
 package io.nomadtree.cli.backup;
 
-import io.nomadtree.server.runtime.NativeLibraries;
 import io.nomadtree.cli.ConnectionOptions;
 import io.nomadtree.cli.S3Options;
 import io.nomadtree.core.NomadtreeException;
@@ -17,6 +16,7 @@ import io.nomadtree.server.restore.Awaiter;
 import io.nomadtree.server.restore.BackupLoader;
 import io.nomadtree.server.restore.Cut;
 import io.nomadtree.server.restore.RestorePlan;
+import io.nomadtree.server.runtime.NativeLibraries;
 import io.nomadtree.server.shard.Epochs;
 import java.io.IOException;
 import java.nio.file.Files;

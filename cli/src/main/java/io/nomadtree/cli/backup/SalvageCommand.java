@@ -1,6 +1,5 @@
 package io.nomadtree.cli.backup;
 
-import io.nomadtree.server.runtime.NativeLibraries;
 import io.nomadtree.cli.ClusterKeyOptions;
 import io.nomadtree.cli.ConnectionOptions;
 import io.nomadtree.core.Timestamps;
@@ -10,6 +9,7 @@ import io.nomadtree.server.cluster.ClusterStatus;
 import io.nomadtree.server.proto.ReplicaSummary;
 import io.nomadtree.server.recovery.Salvage;
 import io.nomadtree.server.recovery.SalvagePlan;
+import io.nomadtree.server.runtime.NativeLibraries;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;

@@ -1,6 +1,5 @@
 package io.nomadtree.cli.device;
 
-import io.nomadtree.server.runtime.NativeLibraries;
 import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
 import io.nomadtree.cli.ConnectionOptions;
@@ -12,6 +11,7 @@ import io.nomadtree.client.connection.OkHttpConnection;
 import io.nomadtree.protocol.SyncFrame;
 import io.nomadtree.protocol.SyncRequest;
 import io.nomadtree.server.cluster.ClusterEndpoint;
+import io.nomadtree.server.runtime.NativeLibraries;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;

@@ -1,9 +1,9 @@
 package io.nomadtree.cli.office;
 
-import io.nomadtree.server.api.ApiLimits;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.nomadtree.protocol.SequenceRequest;
+import io.nomadtree.server.api.ApiLimits;
 import io.nomadtree.server.cluster.JsonClient;
 import io.nomadtree.server.json.Json;
 import java.io.IOException;

@@ -1,11 +1,11 @@
 package io.nomadtree.cli.office;
 
-import io.nomadtree.server.runtime.Failures;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.nomadtree.cli.ConnectionOptions;
 import io.nomadtree.cli.Main;
 import io.nomadtree.server.cluster.JsonClient;
 import io.nomadtree.server.json.Json;
+import io.nomadtree.server.runtime.Failures;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.concurrent.Callable;

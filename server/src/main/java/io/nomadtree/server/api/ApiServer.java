@@ -1,14 +1,11 @@
 package io.nomadtree.server.api;
 
-import io.vertx.core.net.ServerSSLOptions;
-import java.nio.file.Files;
-import io.vertx.core.buffer.Buffer;
-import io.nomadtree.server.runtime.Failures;
 import io.nomadtree.server.auth.TokenIssuer;
 import io.nomadtree.server.auth.TokenVerifier;
 import io.nomadtree.server.metrics.NodeMetrics;
 import io.nomadtree.server.network.ListenException;
 import io.nomadtree.server.network.TlsFiles;
+import io.nomadtree.server.runtime.Failures;
 import io.nomadtree.server.sync.NodeService;
 import io.vertx.core.Context;
 import io.vertx.core.Deployable;
@@ -16,13 +13,16 @@ import io.vertx.core.DeploymentOptions;
 import io.vertx.core.Future;
 import io.vertx.core.Vertx;
 import io.vertx.core.VertxOptions;
+import io.vertx.core.buffer.Buffer;
 import io.vertx.core.file.FileSystemOptions;
 import io.vertx.core.http.HttpServer;
 import io.vertx.core.http.HttpServerOptions;
 import io.vertx.core.net.OpenSSLEngineOptions;
 import io.vertx.core.net.PemKeyCertOptions;
+import io.vertx.core.net.ServerSSLOptions;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -165,30 +165,30 @@ public final class ApiServer implements AutoCloseable {
   private HttpServerOptions createOptions(InetSocketAddress address, @Nullable TlsFiles tls)
       throws IOException {
     return (tls == null ? new HttpServerOptions() : createTlsOptions(tls))
-            .setHost(address.getAddress().getHostAddress())
-            .setPort(address.getPort())
-            .setTcpNoDelay(true)
-            .setReuseAddress(true)
-            .setAcceptBacklog(ACCEPT_BACKLOG)
-            .setIdleTimeout(IDLE_TIMEOUT_SECONDS)
-            .setMaxInitialLineLength(MAX_REQUEST_LINE_BYTES)
-            .setMaxHeaderSize(MAX_HEADER_BYTES)
-            .setMaxChunkSize(MAX_BODY_PART_BYTES)
-            .setHttp2ClearTextEnabled(false)
-            .setPerFrameWebSocketCompressionSupported(false)
-            .setPerMessageWebSocketCompressionSupported(false);
+        .setHost(address.getAddress().getHostAddress())
+        .setPort(address.getPort())
+        .setTcpNoDelay(true)
+        .setReuseAddress(true)
+        .setAcceptBacklog(ACCEPT_BACKLOG)
+        .setIdleTimeout(IDLE_TIMEOUT_SECONDS)
+        .setMaxInitialLineLength(MAX_REQUEST_LINE_BYTES)
+        .setMaxHeaderSize(MAX_HEADER_BYTES)
+        .setMaxChunkSize(MAX_BODY_PART_BYTES)
+        .setHttp2ClearTextEnabled(false)
+        .setPerFrameWebSocketCompressionSupported(false)
+        .setPerMessageWebSocketCompressionSupported(false);
   }
 
   private HttpServerOptions createTlsOptions(TlsFiles tls) throws IOException {
     HttpServerOptions options =
         new HttpServerOptions()
-          .setSsl(true)
-          .setSslHandshakeTimeout(limits.stallTimeoutMillis())
-          .setSslHandshakeTimeoutUnit(TimeUnit.MILLISECONDS)
-          .setKeyCertOptions(
-              new PemKeyCertOptions()
-                  .setCertValue(Buffer.buffer(Files.readAllBytes(tls.certificateFile())))
-                  .setKeyValue(Buffer.buffer(Files.readAllBytes(tls.keyFile()))));
+            .setSsl(true)
+            .setSslHandshakeTimeout(limits.stallTimeoutMillis())
+            .setSslHandshakeTimeoutUnit(TimeUnit.MILLISECONDS)
+            .setKeyCertOptions(
+                new PemKeyCertOptions()
+                    .setCertValue(Buffer.buffer(Files.readAllBytes(tls.certificateFile())))
+                    .setKeyValue(Buffer.buffer(Files.readAllBytes(tls.keyFile()))));
     // BoringSSL's handshake takes a fraction of the CPU of the JDK's.
     if (OpenSSLEngineOptions.isAvailable()) {
       options.setSslEngineOptions(new OpenSSLEngineOptions());

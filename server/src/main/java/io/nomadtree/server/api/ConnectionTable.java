@@ -1,12 +1,12 @@
 package io.nomadtree.server.api;
 
-import java.util.List;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.vertx.core.http.HttpConnection;
 import io.vertx.core.net.impl.ConnectionBase;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
@@ -97,9 +97,7 @@ final class ConnectionTable {
 
   private synchronized @Nullable Channel addAndEvict(Channel channel) {
     idleConnections.addLast(channel);
-    return countConnections() > maxConnectionCount
-        ? idleConnections.removeFirst()
-        : null;
+    return countConnections() > maxConnectionCount ? idleConnections.removeFirst() : null;
   }
 
   private synchronized void removeConnection(Channel channel) {

@@ -1,6 +1,5 @@
 package io.nomadtree.server.live;
 
-import io.nomadtree.server.api.ApiLimits;
 import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.core.Scope;
 import io.nomadtree.protocol.ErrorCode;
@@ -8,6 +7,7 @@ import io.nomadtree.protocol.ScopeChange;
 import io.nomadtree.protocol.Subscription;
 import io.nomadtree.protocol.WatchFrame;
 import io.nomadtree.protocol.WatchRequest;
+import io.nomadtree.server.api.ApiLimits;
 import io.nomadtree.server.auth.EndedTokens;
 import io.nomadtree.server.auth.Grants;
 import io.nomadtree.server.auth.Principal;

@@ -1,8 +1,5 @@
 package io.nomadtree.server.network;
 
-import java.util.List;
-import java.net.UnknownHostException;
-import java.net.InetAddress;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.handler.ssl.SslContext;
 import io.nomadtree.server.auth.ClusterKey;
@@ -10,12 +7,15 @@ import io.nomadtree.server.runtime.Failures;
 import io.nomadtree.server.runtime.SocketPoller;
 import io.nomadtree.server.runtime.Transport.Channel;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.StandardSocketOptions;
+import java.net.UnknownHostException;
 import java.nio.ByteBuffer;
 import java.nio.channels.ServerSocketChannel;
 import java.nio.channels.SocketChannel;
 import java.security.SecureRandom;
+import java.util.List;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;

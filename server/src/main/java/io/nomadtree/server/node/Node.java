@@ -1,8 +1,5 @@
 package io.nomadtree.server.node;
 
-import java.time.InstantSource;
-import io.nomadtree.server.network.TlsFiles;
-import io.nomadtree.server.network.CertificateMonitor;
 import io.nomadtree.protocol.ClusterMap;
 import io.nomadtree.protocol.ClusterNode;
 import io.nomadtree.protocol.StatusResponse;
@@ -17,7 +14,9 @@ import io.nomadtree.server.auth.TokenEndingReplicator;
 import io.nomadtree.server.auth.TokenVerifier;
 import io.nomadtree.server.inspection.TokenEndingSource;
 import io.nomadtree.server.live.WatchService;
+import io.nomadtree.server.network.CertificateMonitor;
 import io.nomadtree.server.network.TcpTransport;
+import io.nomadtree.server.network.TlsFiles;
 import io.nomadtree.server.objectstore.ObjectStore;
 import io.nomadtree.server.office.BackOffice;
 import io.nomadtree.server.recovery.SalvageService;
@@ -34,6 +33,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.InstantSource;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;

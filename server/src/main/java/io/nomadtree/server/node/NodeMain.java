@@ -1,8 +1,8 @@
 package io.nomadtree.server.node;
 
-import io.nomadtree.server.runtime.NativeLibraries;
 import io.nomadtree.protocol.ReplicaStatus;
 import io.nomadtree.server.runtime.Failures;
+import io.nomadtree.server.runtime.NativeLibraries;
 import io.nomadtree.server.runtime.SystemEnvironment;
 import java.io.IOException;
 import java.io.OutputStream;

@@ -1,10 +1,10 @@
 package io.nomadtree.server.office;
 
-import io.nomadtree.server.api.ApiLimits;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.nomadtree.core.Timestamps;
 import io.nomadtree.protocol.TransactionRecord;
+import io.nomadtree.server.api.ApiLimits;
 import io.nomadtree.server.archive.ArchiveGate;
 import io.nomadtree.server.commit.TransactionFinder;
 import io.nomadtree.server.inspection.PageSelection;

@@ -1,8 +1,8 @@
 package io.nomadtree.server.rpc;
 
-import io.nomadtree.server.runtime.Failures;
 import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.protocol.ErrorCode;
+import io.nomadtree.server.runtime.Failures;
 import io.nomadtree.server.runtime.Scheduler;
 import io.nomadtree.server.storage.StorageException;
 import java.util.List;
