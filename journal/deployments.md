@@ -33,7 +33,8 @@ The shares of streams and queued syncs follow the lowered limit, or streams coul
 
 The commands keep `HttpURLConnection`, and probe for an address if a name has several. OkHttp would try each by itself, but
 would be a new dependency of the `admin` artifact. An IP address in the URL would lose the `Host` header and the name that TLS verifies.
-The S3 client still uses only the first address.
+Plain HTTP therefore names the address as its proxy. The first version passed its unit test and failed on a real cluster:
+the JDK resolves the name of a proxy again, and the test's addresses had no names. The S3 client still uses only the first address.
 
 ## Silent intervals
 

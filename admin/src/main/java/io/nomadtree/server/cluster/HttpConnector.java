@@ -53,8 +53,10 @@ final class HttpConnector {
       if (alternative != null) {
         // Plain HTTP has no socket factory. As to a proxy, the request then has an absolute URL,
         // which every server must accept (RFC 9112, section 3.2.2), and keeps its Host header.
-        connection =
-            (HttpURLConnection) url.openConnection(new Proxy(Proxy.Type.HTTP, alternative));
+        // The JDK resolves a proxy's name again, so it gets the literal.
+        String literal = alternative.getAddress().getHostAddress();
+        Proxy proxy = new Proxy(Proxy.Type.HTTP, new InetSocketAddress(literal, port));
+        connection = (HttpURLConnection) url.openConnection(proxy);
       }
     }
     connection.setConnectTimeout(CONNECT_TIMEOUT_MILLIS);

@@ -13,7 +13,10 @@ import org.junit.jupiter.api.Test;
 class HttpConnectorTest {
   @Test
   void reachesTheSecondAddressOfAHostUnderItsName() throws IOException {
-    InetAddress[] addresses = {InetAddress.ofLiteral("::1"), InetAddress.ofLiteral("127.0.0.1")};
+    InetAddress[] addresses = {
+      InetAddress.getByAddress("node.invalid", InetAddress.ofLiteral("::1").getAddress()),
+      InetAddress.getByAddress("node.invalid", new byte[] {127, 0, 0, 1})
+    };
     HttpServer server = HttpServer.create(new InetSocketAddress(addresses[1], 0), 0);
     server.createContext(
         "/health",
