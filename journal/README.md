@@ -124,6 +124,7 @@ the [manual](../README.md#documentation) describes today's. [bugs/](bugs) has th
 - [Checking histories without sharing code](checker.md)
 - [A checker that computes the one verdict](exact-checker.md)
 - [A model's review of the checker and the changed tests of 0.3.0](checker-review-0.3.0.md)
+- [A model's review of the checker, the boundaries and the changed tests of 0.4.0](checker-review-0.4.0.md)
 - [Checks of the promises on real processes](promise-review.md)
 - [A model's review of validation](validation-review.md)
 - [Code review](code-review.md)
