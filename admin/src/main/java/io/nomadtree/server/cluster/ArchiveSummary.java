@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
  * The archive in a {@link ClusterStatus}.
  *
  * @param location null if no node that answered has an archive
- * @param lagMillis the highest of all shards
- * @param queuedBytes the sum over all shards
+ * @param lagMillis the highest of the shards that have a leader
+ * @param queuedBytes the sum over those shards
  * @param stopReason why the cluster serves only backups, or null
  * @param warnings each a sentence
  */
@@ -23,7 +23,7 @@ public record ArchiveSummary(
     boolean needsBase,
     @Nullable String stopReason,
     List<String> warnings) {
-  static ArchiveSummary merge(List<StatusResponse> responses) {
+  static ArchiveSummary merge(List<StatusResponse> responses, int shardCount) {
     String location =
         responses.stream()
             .map(StatusResponse::getArchiveLocation)
@@ -46,6 +46,18 @@ public record ArchiveSummary(
       if (location != null && response.getArchiveLocation().isEmpty()) {
         warnings.add("node " + response.getNodeId() + " has no archive in its node.json");
       }
+    }
+    long reportedShardCount =
+        responses.stream()
+            .flatMap(response -> response.getReplicasList().stream())
+            .filter(ReplicaStatus::hasArchive)
+            .mapToInt(ReplicaStatus::getShardId)
+            .distinct()
+            .count();
+    if (location != null && reportedShardCount < shardCount) {
+      warnings.add(
+          "the archive's lag and queue are unknown for %d of %d shards, since no leader reports them"
+              .formatted(shardCount - reportedShardCount, shardCount));
     }
     if (needsBase) {
       warnings.add("the archive is incomplete until the next base backup has finished");

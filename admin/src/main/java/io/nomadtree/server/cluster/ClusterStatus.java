@@ -116,7 +116,7 @@ public record ClusterStatus(
         nodes,
         IntStream.rangeClosed(1, shardCount).mapToObj(merge).toList(),
         map == null ? null : merge.apply(ClusterMaps.METADATA_GROUP_ID),
-        ArchiveSummary.merge(responses),
+        ArchiveSummary.merge(responses, shardCount),
         responses.stream()
             .map(StatusResponse::getTimeTrackedSinceMillis)
             .filter(millis -> millis != 0)

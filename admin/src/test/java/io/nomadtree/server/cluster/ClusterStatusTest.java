@@ -2,6 +2,7 @@ package io.nomadtree.server.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.nomadtree.protocol.ArchiveStatus;
 import io.nomadtree.protocol.ReplicaStatus;
 import io.nomadtree.protocol.StatusResponse;
 import java.util.List;
@@ -45,6 +46,25 @@ class ClusterStatusTest {
 
     assertThat(status.isHealthy()).isFalse();
     assertThat(status.listProblems()).containsExactly("node 2 has a hung task; check its disk");
+  }
+
+  @Test
+  void saysThatTheArchiveQueueOfAShardWithoutALeaderIsUnknown() {
+    ReplicaStatus.Builder leader =
+        createReplica(3, 40).setServing(true).setArchive(ArchiveStatus.getDefaultInstance());
+
+    assertThat(listArchiveWarnings(createResponse(1, 1, leader))).isEmpty();
+    assertThat(listArchiveWarnings(createResponse(1, 2, leader)))
+        .singleElement()
+        .asString()
+        .contains("unknown for 1 of 2 shards");
+  }
+
+  private static List<String> listArchiveWarnings(StatusResponse response) {
+    return ClusterStatus.merge(
+            List.of(), List.of(response.toBuilder().setArchiveLocation("/archive").build()))
+        .archive()
+        .warnings();
   }
 
   private static ReplicaStatus.Builder createReplica(long term, long index) {

@@ -139,8 +139,8 @@ final class StatusCommand implements Callable<Integer> {
     output.println();
     if (archive.location() != null) {
       output.printf(
-          "Archive %s: lag %d ms, %d MiB queued%n",
-          archive.location(), archive.lagMillis(), archive.queuedBytes() >> 20);
+          "Archive %s: lag %d ms, %d KiB queued%n",
+          archive.location(), archive.lagMillis(), Math.ceilDiv(archive.queuedBytes(), 1024));
     }
     archive.warnings().forEach(warning -> output.printf("Warning: %s%n", warning));
   }
