@@ -53,6 +53,7 @@ the [manual](../README.md#documentation) describes today's. [bugs/](bugs) has th
 - [Syncing while a shard outside the scope is dead](dead-shards.md)
 - [The cluster's time](cluster-time.md)
 - [Assumptions about libraries](library-assumptions.md)
+- [Faults of real deployments](deployments.md)
 
 ## Storage
 
@@ -102,7 +103,6 @@ the [manual](../README.md#documentation) describes today's. [bugs/](bugs) has th
 - [Congestion collapse, and slow readers](congestion-collapse.md)
 - [The Java work of one sync](request-cpu.md)
 - [Platform speed: storage, log, threads and JVM](platform-speed.md)
-- [Faults of real deployments](deployments.md)
 - [Warming up the JVM, and its options](jvm-warm-up.md)
 
 ## Measurements
@@ -119,6 +119,7 @@ the [manual](../README.md#documentation) describes today's. [bugs/](bugs) has th
 
 ## Tests and reviews
 
+- [Tests in tiers, and the modules](test-tiers.md)
 - [Deterministic simulation](deterministic-simulation.md)
 - [Faults on real processes](fault-tests.md)
 - [Checking histories without sharing code](checker.md)
@@ -126,6 +127,7 @@ the [manual](../README.md#documentation) describes today's. [bugs/](bugs) has th
 - [A model's review of the checker and the changed tests of 0.3.0](checker-review-0.3.0.md)
 - [A model's review of the checker, the boundaries and the changed tests of 0.4.0](checker-review-0.4.0.md)
 - [Checks of the promises on real processes](promise-review.md)
+- [The scripts of old bugs after the redesign of restores](promise-review-0.4.0.md)
 - [A model's review of validation](validation-review.md)
 - [Code review](code-review.md)
 - [Review of the release against its promises](release-review.md)

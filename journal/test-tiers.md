@@ -1,0 +1,24 @@
+# Tests in tiers, and the modules
+
+## Problem
+
+The only test command took about 19 minutes. It ran eleven Maven processes whose patterns were balanced by hand. JUnit, the seed runner, Vitest and each node also sized themselves
+from all cores. The tests of the server and the SDK that start nodes were in `cli` and `simulator`, so no module could be tested quickly.
+
+## Options for the process tests
+
+| Option | Result |
+|---|---|
+| JUnit's parallel classes in one JVM | Not tried. The classes that share one cluster change its rules and read its feed, so they cannot run at the same time |
+| **Surefire's forks** | Each fork takes the next class, and has its own shared cluster. `PortRangeSelector` gives it a part of the ports, because the port of a killed node looks free |
+
+Nodes of tests now get the C1 compiler and four processors through `nomadtree.nodeJvmOptions`. Before, only two base classes set the first. Its gain was not measured alone. `JAVA_TOOL_OPTIONS` would need no
+property, but each JVM then prints a line that the tests of error messages would see.
+
+The quick tier took 199 s with one JVM for each module, of which the simulator took 156, and 143 s with forks. Both are single runs with a full compilation, on 32 cores at a load of 20 to 45.
+
+## Modules
+
+- `LocalCluster` is in the module `admin`, and keeps its package, because docs/cli.md names it to users. For the same reason `NodeId` and the SDK's other public types stay in `io.nomadtree.core`.
+- That package and its children `codec` and `view` use each other, so `core` has no enforced layers. The server's are read from docs/architecture.md, so the two cannot differ.
+- NullAway does not see `@Nullable` on a nested type in another module's class file. One method of `ClusterDirectory` suppresses it.
