@@ -17,6 +17,12 @@ property, but each JVM then prints a line that the tests of error messages would
 
 The quick tier took 199 s with one JVM for each module, of which the simulator took 156, and 143 s with forks. Both are single runs with a full compilation, on 32 cores at a load of 20 to 45.
 
+## Two failures of the first full runs
+
+- A test of repeated taps crashed Chromium's renderer once, on an idle machine. It dated its taps 0.84 s back, which on a fast run was before the page had loaded. Dating them 5 s further back crashed it in the one run that we tried.
+  The taps now start at the present, and are sent when their times have passed. The first suspect, the new blobs in IndexedDB, was wrong.
+- `ArchiveSimulationTest` requires each rare event 10 times, and its 25 seeds gave 9 interrupted restores after an unrelated change. It now runs 40 seeds, which give 17.
+
 ## Modules
 
 - `LocalCluster` is in the module `admin`, and keeps its package, because docs/cli.md names it to users. For the same reason `NodeId` and the SDK's other public types stay in `io.nomadtree.core`.

@@ -87,7 +87,9 @@ export class Rep {
     );
     const devTools = await this.context.newCDPSession(this.page);
     const intervalSeconds = 0.28;
-    const startSeconds = Date.now() / 1000 - intervalSeconds * (tapCount - 1);
+    // All event times must be in the past, and one from before the page's load crashes Chromium.
+    const startSeconds = Date.now() / 1000;
+    await this.page.waitForTimeout(1000 * intervalSeconds * (tapCount - 1));
     const sendTap = async (timestamp: number) => {
       for (const type of ["mousePressed", "mouseReleased"] as const) {
         const position = { x: x + width - 30, y: y + height / 2 };

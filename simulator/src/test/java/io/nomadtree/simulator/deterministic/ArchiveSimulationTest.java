@@ -7,7 +7,7 @@ import org.junit.jupiter.api.Test;
 
 @Tag("slow")
 final class ArchiveSimulationTest {
-  private static final int SEED_COUNT = 25;
+  private static final int SEED_COUNT = 40;
 
   @Test
   void restoresExactlyTheHistoryAtTheCut() {
