@@ -69,6 +69,29 @@ On objects of 2 MiB, one call stayed at 72 MB/s. With slices of 1, 4, 16 and 64 
 
 The sum omits the queue's part of the last row, garbage collection, and the log entries that truncate the queue.
 
+## Against release 0.3.0
+
+[Performance](../docs/performance.md#release-040-with-the-archive) has the command: `saturation.json` with TLS, rules, 15,000 devices and a warm-up of 45 s.
+The virtual machine had 32 AMD EPYC cores and 128 GB, and ran nothing else. The nodes shared 12 cores. Release 0.3.0 is `6f69a246`, without a backup.
+The runs are in their order, and all had 0 violations.
+
+| Commit | CPU ms for each sync | Syncs/s | p50 and p99, s | Wait for the host's CPUs in the whole run, s |
+|---|---|---|---|---|
+| `6f69a246` | 13.82 | 673 | 12.0, 21.1 | 18.1 |
+| `0e99824a` | 14.20 | 672 | 11.9, 21.2 | 11.0 |
+| `6f69a246` | 13.96 | 648 | 11.8, 22.0 | 46.3 |
+| `0e99824a` | 11.86 | 783 | 9.9, 18.0 | 1.0 |
+| `6f69a246` | 11.99 | 772 | 10.2, 18.3 | 2.3 |
+| `0e99824a` | 12.34 | 762 | 10.5, 18.5 | 1.0 |
+
+The archive was on: each run of `0e99824a` left 683 MiB in 635 to 705 files there, which includes the load of the tree.
+
+The ratio of the CPU's medians is 0.89, but that is no gain. The host was contended during the first three runs, and two of those were of 0.3.0.
+The pairs' ratios are 1.03, 0.85 and 1.03, and the second pair spans the end of the contention.
+
+The commits also differ in validation and much else, so this does not test the archive's budget of 5%. That needs `no_archive=true` on one commit and
+a quiet machine, which has not been run.
+
 ## The gate on syncs
 
 The plan was three alternating rounds of `no_archive=true`, the default and `hold_syncs=true`. Only these runs were made, in this order, because the machine was needed for tests.

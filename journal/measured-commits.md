@@ -4,6 +4,7 @@
 
 | Measurement | Commit |
 |---|---|
+| Release 0.4.0, with the archive | `0e99824a` against `6f69a246` |
 | Steady workload against PostgreSQL | `7dbfd1b8` |
 | Storm against PostgreSQL | `659992bc` |
 | A million simulation seeds; the independent check | `7dbfd1b8` |
