@@ -17,6 +17,9 @@ property, but each JVM then prints a line that the tests of error messages would
 
 The quick tier took 199 s with one JVM for each module, of which the simulator took 156, and 143 s with forks. Both are single runs with a full compilation, on 32 cores at a load of 20 to 45.
 
+The full run, in a fresh clone on 32 otherwise mostly idle cores, took 737 s and 711 s, against 1,148 s for 0.3.0. It uses about 210 minutes of CPU. Its first four minutes are the launcher's build and the
+linters, during which most cores idle. Beside other work at a load near 280 it took 1,655 s without the Java linters.
+
 ## Two failures of the first full runs
 
 - A test of repeated taps crashed Chromium's renderer once, on an idle machine. It dated its taps 0.84 s back, which on a fast run was before the page had loaded. Dating them 5 s further back crashed it in the one run that we tried.
