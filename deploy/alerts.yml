@@ -1,5 +1,5 @@
 # Prometheus alert rules for one cluster that is scraped as the job "nomadtree".
-# docs/operations.md says what to do for each alert.
+# docs/operations/operations.md says what to do for each alert.
 groups:
   - name: nomadtree
     rules:

@@ -263,7 +263,7 @@ Another model then reviewed that one's changes, with 38 more histories in `Forge
 
 ## Not done
 
-- [The checker's limits](../docs/checker.md#limits) list what it still accepts: missing receipts, missing former nodes, missing found values and any origins.
+- [The checker's limits](../docs/internals/checker.md#limits) list what it still accepts: missing receipts, missing former nodes, missing found values and any origins.
   It also trusts `predicts_fallback`.
 - The contract does not say clearly which base a retry has after a second restore. The server keeps the first in a pinned receipt, and otherwise takes the higher.
 - No `full` or `small` seeds, fault tests or web tests ran, and the corrected script was not run. The three other corrected scripts were not reviewed.

@@ -49,7 +49,7 @@ server's retry that epoch shares nothing, so a write from before its cut counts 
 
 ## Boundaries
 
-[Guarantees](../docs/guarantees.md) states each once, and each report exists in the code.
+[Guarantees](../docs/concepts/guarantees.md) states each once, and each report exists in the code.
 
 | Case | The argument | Report |
 |---|---|---|

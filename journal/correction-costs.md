@@ -8,7 +8,7 @@
 | 1a9028ad, on a noisy host | 372, 496, 696 | 340, 404, 480 | -19% |
 | 444f3b66 | 801, 787, 784 | 695, 648, 706 | -12%, and 17% more server CPU |
 | 3f976024, with a second `fdatasync` for each log commit, on a noisy host | 691, 612, 718 | 593, 586, 517 | -15%, and 15% more server CPU |
-| 0e93fa5e, the figures in [Performance](../docs/performance.md#release-030) | 699, 628, 643 | 641, 546, 557 | -13%, and 15% more server CPU |
+| 0e93fa5e, the figures in [Performance](../docs/reference/performance.md#release-030) | 699, 628, 643 | 641, 546, 557 | -13%, and 15% more server CPU |
 
 No speed work lies between these commits, so the differences between the rows are probably noise.
 

@@ -51,7 +51,7 @@ unreachable, and after that 100 ms for each call.
 
 ## What remains
 
-[Guarantees](../docs/guarantees.md#further-guarantees) lists the cases. Two more concern only
+[Guarantees](../docs/concepts/guarantees.md#further-guarantees) lists the cases. Two more concern only
 the records on the home shard:
 
 - A pin that had ended is not renewed by a sync without the home shard.

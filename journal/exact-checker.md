@@ -12,7 +12,7 @@ of those too loose.
 | Option | Judgment |
 |---|---|
 | Keep required and permitted failures, and tighten them | That is how the loose checks arose. Not tried again |
-| Compute the verdict from [the contract](../docs/validation.md), and compare for equality | Chosen. It needs a contract that fixes every tie, so writing it produced nine questions before any run |
+| Compute the verdict from [the contract](../docs/concepts/validation.md), and compare for equality | Chosen. It needs a contract that fixes every tie, so writing it produced nine questions before any run |
 | Equality alone | It proves only that two programs follow one text. A hole in the text passes both |
 | Equality, and a separate check of the invariant from displayed views | Chosen. It found each hole below |
 

@@ -48,7 +48,7 @@ the exact order has no successors. Each half has a script that fails without it.
 
 A first version refused keys without any replica unless a backup was given. A reproduction script had a survivor whose log held commits that it had not applied yet. While nothing is pruned, the empty tree is a valid cut.
 
-Seed 946 showed a limit of the [rule for recovered work](../docs/validation.md#after-a-restore), and the test accepts it. If work has waited after one restore, and a second
+Seed 946 showed a limit of the [rule for recovered work](../docs/concepts/validation.md#after-a-restore), and the test accepts it. If work has waited after one restore, and a second
 loss takes the server's retry of it, the work is in the inbox with `FAILED_BEFORE_RESTORE`.
 
 ## Stores of 0.3.0

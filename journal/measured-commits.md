@@ -1,6 +1,6 @@
 # The commits behind the published figures
 
-[Performance](../docs/performance.md) states the latest figure of each measurement. They come from these commits.
+[Performance](../docs/reference/performance.md) states the latest figure of each measurement. They come from these commits.
 
 | Measurement | Commit |
 |---|---|

@@ -6,7 +6,7 @@ An order wrote five keys for the tree on each of three replicas: its record, blo
 Flushes, compaction, applying and reading took 3.5 ms of an 11 ms sync on 6 cores of a virtual machine.
 [An earlier attempt](storage-records.md) kept those keys and gained no CPU. The goals were a third of that CPU, 10 disk
 reads for a cold sync, 0.5 stored bytes for each byte of CSV, and a level rate under pruning.
-[The architecture](../docs/architecture.md#storage) describes the result. **None of the four is fully met.**
+[The architecture](../docs/internals/architecture.md#storage) describes the result. **None of the four is fully met.**
 
 ## Options
 

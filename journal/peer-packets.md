@@ -17,7 +17,7 @@ again for the standby. Each direction had its own connection, so each message al
 | All groups of a node tick together | A timer for each group | The groups of a failed leader tend to go to the same follower |
 | One message for each peer lists the idle groups | Heartbeats for each group | About 10 bytes for each group in that message |
 | Relay acks wait up to 100 ms for another message, and clock readings get none | Two packets a second for each pair | A cut link that carries only clock readings is found at its first other use |
-| [Copysets](../docs/scaling.md#copysets) | A ring, which growth scatters | Two nodes send all replicas of a dead one |
+| [Copysets](../docs/operations/scaling.md#copysets) | A ring, which growth scatters | Two nodes send all replicas of a dead one |
 
 For idle groups we considered a heartbeat with only the node's identity, and one with a hash of its idle groups. With the first, a
 lost message can leave a follower idle without a leader. With the second, one difference wakes every group. The list costs a few

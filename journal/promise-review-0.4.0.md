@@ -24,7 +24,7 @@ No script of `deployment`, `download`, `import`, `review`, `routing` or `verdict
 
 ## Work that waits for a person
 
-These scripts expect a resend to commit by itself, and still exit with 1. The [contract](../docs/validation.md#after-a-restore) says:
+These scripts expect a resend to commit by itself, and still exit with 1. The [contract](../docs/concepts/validation.md#after-a-restore) says:
 "Lost work commits as in its original order, or waits in the inbox."
 
 | Script | What waits | The contract | What resolved it |
@@ -34,7 +34,7 @@ These scripts expect a resend to commit by itself, and still exit with 1. The [c
 | `backup/partial_scope_delete_never_restored` | An order with the delete of a partly carried subtree | Rule 1; [chosen deliberately](recovered-work.md#what-waits-that-030-committed) | `--consent` |
 | `backup/referenced_merge_never_restored` | The merge of a referenced node, and the order behind it | The same | `--consent` to the merge. The order followed |
 | `backup/reordered_max_lost` | A `set` whose later `max` returns first. Meanwhile the field keeps the backup's value | Rule 3: it conflicts with a successor | Not tried |
-| `known/k5_lost_id_reused` | An order whose ID another subject took after the restore | [Security](../docs/security.md): "the inbox gets a copy under another ID". 0.3.0 listed it nowhere | Not tried |
+| `known/k5_lost_id_reused` | An order whose ID another subject took after the restore | [Security](../docs/operations/security.md): "the inbox gets a copy under another ID". 0.3.0 listed it nowhere | Not tried |
 
 For the first four, `transactions bulk retry --reason BASE_LOST` resolved nothing. With `transactions retry` and the listed option, each script found the tree that it expects.
 

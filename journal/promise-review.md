@@ -21,7 +21,7 @@ Not checked: S3, a real network file system, the TypeScript SDK, the console, re
 
 This is a model's review. The reviewing model wrote none of the code under review, except for the fixes below. After c3e09b0,
 storage, uploads, downloads and the peer connections were replaced. The simulation runs on one thread and a simulated disk, so this
-check aimed at races and at real files. It found no violation in the data path, and four faults in the [rules](../docs/rules.md).
+check aimed at races and at real files. It found no violation in the data path, and four faults in the [rules](../docs/concepts/rules.md).
 
 ### The promises
 
@@ -58,7 +58,7 @@ this tree does not fill. So the runs on one machine used a build whose only chan
 
 Errors of the harness:
 
-- The first two rows first had 6 and 1 reports, all for a repeated merge. [Validation](../docs/validation.md) lets it commit without a change. The checker now accepts
+- The first two rows first had 6 and 1 reports, all for a repeated merge. [Validation](../docs/concepts/validation.md) lets it commit without a change. The checker now accepts
   exactly that case, and the same records were checked again. No second model has checked that change.
 - In the second row, the power loss emptied the configuration files, which the harness had copied without an fsync. The nodes were down for
   4 minutes, and the backup failed.
@@ -167,7 +167,7 @@ of the harness: a wrong JSON key, and a comparison of `valid_to` values that lie
   devices return. In each restore, 0.5% to 2.6% of all orders became `invalid` with `NOT_AUTHORIZED`. All
   were on the one account that the clerk keeps moving: the move into the rep's grants was lost with the
   restore, and the clerk had not synced. The server has no evidence of that authorization, so the verdict
-  is right. [The page](../docs/backup.md#what-devices-do) now says so.
+  is right. [The page](../docs/operations/backup.md#what-devices-do) now says so.
 - **The two violations** were verdicts of the 9282ed7 server, seconds before the upgrade. It ignores the
   new SDK's `Reference.is_copy`, so two calls of `mergeWithChildren` were invalid. The changelog lists
   this fault, and says that its fix needs the new server. The later upgrade runs use the released SDK, as

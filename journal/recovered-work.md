@@ -9,7 +9,7 @@ Every ordinary commit paid too: two HMACs, and for a delete a read of its former
 ## Decision
 
 Nothing is recomputed. Recovered work stamps its writes with its position in the lost history, and an operation that would land on top of a successor's write waits.
-[The contract](../docs/validation.md#after-a-restore) went from 1,936 words to under 600. The first commit deleted 2,942 lines and added 1,344.
+[The contract](../docs/concepts/validation.md#after-a-restore) went from 1,936 words to under 600. The first commit deleted 2,942 lines and added 1,344.
 The rule came from a [model](recovery-model.md). These parts differ from it, or were not in it.
 
 | Question | Options | Choice |

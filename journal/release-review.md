@@ -59,7 +59,7 @@ of the consumer, fail when their fix is taken out.
 | **A browser could lose a saved transaction.** If the site's data was cleared during an upload and the user saved new work, the old verdicts overwrote the entries with the same sequence numbers | Verdicts are stored only if the home key is that of their upload |
 | **A JSON transaction revealed names outside the grants.** Moving the ancestor of a readable path under another readable path made its other children resolvable | Only a node that is readable at the base takes its children along |
 | **The previous release opened an upgraded directory**, without knowing its splits, moves and epochs | Format version 2. Version 1 is upgraded when it is opened |
-| The peer protocol changed, and no page said that the upgrade cannot be a rolling one | [Upgrading](../docs/operations.md#upgrading) |
+| The peer protocol changed, and no page said that the upgrade cannot be a rolling one | [Upgrading](../docs/operations/operations.md#upgrading) |
 | After a restore, acknowledging a cursor of the earlier epoch moved a consumer back | The cursor is stored with the current epoch |
 | An exception other than `StorageException` in a background flush left its buffer frozen, and all stores could wait for that memory without end | Any failure fails the store. It has no test, because nothing can inject such an exception |
 
@@ -137,5 +137,5 @@ Only the named parts were read, not whole libraries.
 - The feed shows no path for an operation on a node more than 256 levels deep, because the paths of
   such a chain take quadratic space. A feed with `path` used to omit the operation; that is fixed.
 - A removed node that is started again with an empty disk can found its old shard again if it has one
-  replica; [Scaling](../docs/scaling.md#limits) warns of it.
+  replica; [Scaling](../docs/operations/scaling.md#limits) warns of it.
 - One node's fields, and so one entry of a read, diff or history, have no total size limit.

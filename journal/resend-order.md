@@ -20,7 +20,7 @@ A model of fields compared four rules on 200,000 conflicting histories, with dev
 
 ## Decision
 
-The last rule, as far as it needs no rewritten history. [The contract](../docs/validation.md#after-a-restore) has the details.
+The last rule, as far as it needs no rewritten history. [The contract](../docs/concepts/validation.md#after-a-restore) has the details.
 
 - A device's timestamp is only a claim, so receipts are signed with a secret that backups hold. An unsigned
   receipt can send another's resend to the inbox, but never replaces it.

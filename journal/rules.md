@@ -24,7 +24,7 @@ Devices get the rules in a verdict frame, from their home shard. A subscription 
 ## Paths, bounds and seals
 
 The nodes of a locked partition have current positions, so moving an account into a sealed archive is exact. Ancestors in other partitions come from the cache that
-authorization uses, because locking them is the global lock again. [The manual](../docs/rules.md#which-rules-and-paths-count) states that limit.
+authorization uses, because locking them is the global lock again. [The manual](../docs/concepts/rules.md#which-rules-and-paths-count) states that limit.
 
 Under a shared counter lock, the value that an addition reads is not stable. An `add` whose own bounds imply the rule needs no read and keeps the shared lock.
 Any other takes the lock alone. Rejecting all additions without bounds was simpler, but would have failed harmless work that was saved before the rule.

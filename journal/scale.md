@@ -3,7 +3,7 @@
 ## Problem
 
 Everything had been measured on one machine with a few gigabytes. Nordane has 300 GB, and the design
-claims 400,000 devices, 3 TB and 100 nodes. [docs/performance.md](../docs/performance.md) has the
+claims 400,000 devices, 3 TB and 100 nodes. [docs/performance.md](../docs/reference/performance.md) has the
 results; this file has the method's decisions, the causes and the extrapolation.
 
 ## Checking a storm on 300 GB

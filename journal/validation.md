@@ -12,7 +12,7 @@ guessed alike.
 ## Decision
 
 Operations carry what their author saw, `mergeWithChildren` is one server operation, retries and resends
-share one replay rule, and one search names the cause. [docs/validation.md](../docs/validation.md) is the
+share one replay rule, and one search names the cause. [docs/validation.md](../docs/concepts/validation.md) is the
 contract. Each rule was tried on [a model](../experiments/validation-model) first.
 
 | Option | Why not |

@@ -7,7 +7,7 @@ Script: `cycle_refusal_waits_for_dead_ancestor`. Left by [an earlier fix](dead-a
 **Cause.** The cycle check read only that node's edge, but `CauseFinder` then read the history of each node of the cycle.
 
 **Fix.** It skips a node that is known only by an edge at or below the effective base, unless own work names its parent. Such a node cannot be the cause.
-As [docs/limits.md](../../docs/limits.md#while-a-shard-is-down) says, the upload still waits if its grants do not name the node, or the node has moved.
+As [docs/limits.md](../../docs/reference/limits.md#while-a-shard-is-down) says, the upload still waits if its grants do not name the node, or the node has moved.
 
 **Cost.** None.
 

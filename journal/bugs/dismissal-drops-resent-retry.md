@@ -7,7 +7,7 @@ returned first and committed. The resend was then `ALREADY_RESOLVED`, and the or
 
 **Cause.** The first resolution always won, although after a restore the first to arrive need not be the one that was acknowledged.
 
-**Fix.** A dismissal is [provisional](../../docs/validation.md#after-a-restore) unless its author can have known that a resend of the work had failed.
+**Fix.** A dismissal is [provisional](../../docs/concepts/validation.md#after-a-restore) unless its author can have known that a resend of the work had failed.
 A signed resend passes a provisional dismissal. If it then fails, it writes a marker in place of the resolution and lists the work in the inbox again.
 The marker makes the next dismissal from this epoch final, and one from before the restore invalid. A device that holds a failed resend is not told of a provisional dismissal, since it would stop retrying.
 

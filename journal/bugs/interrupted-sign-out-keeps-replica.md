@@ -10,7 +10,7 @@ accounts were still in the browser, and appeared after an offline sign-in under 
 **Fix.** A sign-out first empties each token, and removes its item once the replica is erased. Each start erases the replicas with an empty token.
 A separate marker was rejected on paper: it needs space in `localStorage`, and a second write.
 
-**No bug in the SDKs.** A change of subject erases nothing, by [the contract](../../docs/sdk.md#several-users-on-one-device), so a kill interrupts no erasure.
+**No bug in the SDKs.** A change of subject erases nothing, by [the contract](../../docs/apps/sdk.md#several-users-on-one-device), so a kill interrupts no erasure.
 
 **Cost.** Such a start waits for the erasure.
 

@@ -19,7 +19,7 @@ and `nfcGrantDoesNotOpenAStoredNfdSibling` under the second.
 
 ## Options that remain
 
-None of these is built or measured. The results follow from [the contract](../../docs/validation.md#guards).
+None of these is built or measured. The results follow from [the contract](../../docs/concepts/validation.md#guards).
 
 | Option | Result |
 |---|---|

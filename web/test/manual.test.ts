@@ -20,7 +20,7 @@ test.for([
   {
     clusterName: "my-cluster",
     pages: [
-      "tutorial",
+      "start/tutorial",
       "guides/find-an-order",
       "guides/reassign-a-territory",
       "guides/rename-a-field",

@@ -1,5 +1,5 @@
 /**
- * The app's queries and transactions. docs/modeling.md explains why they commute.
+ * The app's queries and transactions. docs/concepts/modeling.md explains why they commute.
  *
  *     /sales/accounts/NAME    title, city, contact, phone, credit, revenue
  *       notes/NUMBER          text, customer, author, time

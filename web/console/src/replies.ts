@@ -1,4 +1,4 @@
-/** The parts of the replies of docs/back-office.md that the console reads. */
+/** The parts of the replies of docs/office/back-office.md that the console reads. */
 import type { ExactNumber } from "./api.js";
 
 export type Value =

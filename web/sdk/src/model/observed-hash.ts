@@ -1,4 +1,4 @@
-/** The hashes of docs/validation.md. They equal those of the server's `ObservedHash`. */
+/** The hashes of docs/concepts/validation.md. They equal those of the server's `ObservedHash`. */
 import { sha256 } from "@noble/hashes/sha2.js";
 import { bytesToHex, hexToBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 import { Decimal } from "./decimal.js";

@@ -8,7 +8,7 @@ export interface FieldWrite {
   readonly value: Value;
 }
 
-/** 32 hexadecimal digits that stand for what a view displayed; see docs/validation.md. */
+/** 32 hexadecimal digits that stand for what a view displayed; see docs/concepts/validation.md. */
 export type ObservedHash = string;
 
 export interface Overwrite extends FieldWrite {

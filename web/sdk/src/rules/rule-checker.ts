@@ -18,7 +18,7 @@ import {
 import { PathRules, type FieldConstraint } from "./path-rules.js";
 
 /**
- * Checks the operations of one transaction against the rules of docs/rules.md, as the Java SDK's
+ * Checks the operations of one transaction against the rules of docs/concepts/rules.md, as the Java SDK's
  * `RuleChecker`. A check on data that the device does not carry passes, and the server judges it.
  */
 export class RuleChecker {

@@ -9,7 +9,7 @@ import { createTemporaryDirectory, LAUNCHER, type Cluster } from "../../../test-
 /** Numbers are `LosslessNumber`s. */
 export type JsonObject = Record<string, unknown>;
 
-/** A device that speaks the line protocol of docs/device.md. */
+/** A device that speaks the line protocol of docs/reference/device.md. */
 export interface JsonDevice {
   send(request: JsonObject): Promise<JsonObject>;
   close(): Promise<void>;

@@ -13,7 +13,7 @@ import {
 
 type JsonValue = string | boolean | null | LosslessNumber | { ref: string; pinned?: boolean };
 
-/** The keys of all operations of docs/device.md. Each kind uses some of them. */
+/** The keys of all operations of docs/reference/device.md. Each kind uses some of them. */
 export interface JsonOperation {
   op: string;
   node: string;

@@ -1,4 +1,4 @@
-/** Runs the vectors of conformance/ against both SDKs and the server; see docs/testing.md. */
+/** Runs the vectors of conformance/ against both SDKs and the server; see docs/internals/testing.md. */
 import { randomUUID } from "node:crypto";
 import { readdirSync, readFileSync } from "node:fs";
 import { isLosslessNumber, parse, stringify } from "lossless-json";

@@ -33,7 +33,7 @@ class ArtifactVersionTest {
 
     assertThat(findMatches("web/sdk/package.json", "\"version\": \"" + VERSION_PATTERN))
         .containsOnly(version);
-    for (String document : List.of("docs/installation.md", "docs/typescript-sdk.md")) {
+    for (String document : List.of("docs/start/installation.md", "docs/apps/typescript-sdk.md")) {
       assertThat(findMatches(document, "(?:nomadtree[a-z-]*-|<version>)" + VERSION_PATTERN))
           .as(document)
           .containsOnly(version);

@@ -20,7 +20,7 @@ import java.util.Random;
 
 /**
  * Times a SQLite device without a network. The argument is a new store directory. The figures are
- * in docs/sdk.md.
+ * in docs/apps/sdk.md.
  */
 final class DeviceBenchmark {
   private static final int PRODUCT_COUNT = 100_000;

@@ -19,7 +19,7 @@ import java.util.stream.Collectors;
 /**
  * Times the queries of 100,000 products in a SQLite store. The argument is the store's directory. A
  * first run creates the store, and each later one times a start-up. The figures are in
- * docs/queries.md.
+ * docs/apps/queries.md.
  */
 final class QueryBenchmark {
   private static final int PRODUCT_COUNT = 100_000;

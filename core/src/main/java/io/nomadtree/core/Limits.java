@@ -1,6 +1,6 @@
 package io.nomadtree.core;
 
-/** The input limits of docs/limits.md. The SDK and the server both enforce them. */
+/** The input limits of docs/reference/limits.md. The SDK and the server both enforce them. */
 public final class Limits {
   /** Raise it whenever a node of the previous release would misread a sync of this one. */
   public static final int PROTOCOL_VERSION = 2;

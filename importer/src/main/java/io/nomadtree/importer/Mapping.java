@@ -32,8 +32,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The mapping file, as docs/import.md describes it. The constructors supply the defaults, and
- * reject what is inconsistent.
+ * The mapping file, as docs/office/import.md describes it. The constructors supply the defaults,
+ * and reject what is inconsistent.
  */
 record Mapping(List<Table> tables, Set<String> nullValues, Charset encoding) {
   private static final JsonMapper MAPPER =

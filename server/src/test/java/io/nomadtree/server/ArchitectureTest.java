@@ -47,7 +47,7 @@ class ArchitectureTest {
 
   /** Returns the names in the first column of the table of packages, in their order. */
   private static List<String> readDocumentedPackageNames() throws IOException {
-    return Files.readAllLines(Path.of("../docs/architecture.md")).stream()
+    return Files.readAllLines(Path.of("../docs/internals/architecture.md")).stream()
         .dropWhile(line -> !line.startsWith("| Package |"))
         .takeWhile(line -> line.startsWith("|"))
         .flatMap(line -> CODE_SPAN.matcher(line.substring(0, line.indexOf('|', 1))).results())

@@ -27,7 +27,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 
-/** Runs the requests of docs/device.md on one device. A request that throws changes nothing. */
+/**
+ * Runs the requests of docs/reference/device.md on one device. A request that throws changes
+ * nothing.
+ */
 final class DeviceRequests {
   private static final int DEFAULT_TIMEOUT_MILLIS = 30_000;
 

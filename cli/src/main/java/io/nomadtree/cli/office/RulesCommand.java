@@ -18,7 +18,7 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
-/** Sets and shows the rules of docs/rules.md. */
+/** Sets and shows the rules of docs/concepts/rules.md. */
 @Command(name = "rules", description = "Set or show the rules that the server enforces.")
 @SuppressWarnings("NullAway.Init") // Picocli sets the field.
 public final class RulesCommand {

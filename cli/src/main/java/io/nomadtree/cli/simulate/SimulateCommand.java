@@ -31,7 +31,7 @@ public final class SimulateCommand implements Callable<Integer> {
       paramLabel = "FILE",
       required = true,
       description =
-          "The JSON workload; see docs/simulator.md. A later file overrides an earlier one.")
+          "The JSON workload; see docs/internals/simulator.md. A later file overrides an earlier one.")
   private Path[] workloadFiles;
 
   @Option(

@@ -18,9 +18,9 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Checks well-formed operations against the rules of docs/rules.md, each directly before its
- * effect. The server and the Java SDK both use it. A check throws {@link RuleViolationException}.
- * Not thread-safe.
+ * Checks well-formed operations against the rules of docs/concepts/rules.md, each directly before
+ * its effect. The server and the Java SDK both use it. A check throws {@link
+ * RuleViolationException}. Not thread-safe.
  */
 public final class RuleChecker {
   private final CompiledRules compiled;

@@ -190,7 +190,7 @@ class ResendTest extends RestoreTestBase {
     return new JsonClient(cluster.getEndpoint()).get("/v1/inbox", Map.of()).get("transactions");
   }
 
-  /** A feed consumer that follows docs/backup.md. */
+  /** A feed consumer that follows docs/operations/backup.md. */
   private final class Ledger {
     final Map<String, String> nodesByFirstAttempt = new HashMap<>();
     private int commitCount;

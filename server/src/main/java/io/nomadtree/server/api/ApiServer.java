@@ -36,7 +36,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Serves a {@link NodeService} over HTTP/1.1, as docs/protocol.md describes. */
+/** Serves a {@link NodeService} over HTTP/1.1, as docs/reference/protocol.md describes. */
 public final class ApiServer implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(ApiServer.class);
   private static final int IDLE_TIMEOUT_SECONDS = 120;

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides whether the chain's current transaction is recovered work, and with which claim and
- * stamp. See "Recovered work" in docs/validation.md.
+ * stamp. See "Recovered work" in docs/concepts/validation.md.
  */
 record ClaimResolver(UploadContext upload, Chain chain, ResolutionTracker resolutions) {
 

@@ -25,8 +25,8 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Nodes and snapshot reads in the JSON of docs/device.md. With {@code hasDetails}, a pinned
- * reference also shows its timestamp.
+ * Nodes and snapshot reads in the JSON of docs/reference/device.md. With {@code hasDetails}, a
+ * pinned reference also shows its timestamp.
  */
 public final class NodeJson {
   /** A level nests two values, and common JSON libraries stop at 1,000. */

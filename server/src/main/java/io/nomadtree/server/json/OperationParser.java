@@ -26,8 +26,9 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /**
- * Translates operations in the JSON of docs/device.md to their wire form. Pinned references get no
- * timestamp, because the base is known only when the transaction is complete. Not thread-safe.
+ * Translates operations in the JSON of docs/reference/device.md to their wire form. Pinned
+ * references get no timestamp, because the base is known only when the transaction is complete. Not
+ * thread-safe.
  */
 public final class OperationParser {
   private final OperationSink sink;

@@ -34,7 +34,7 @@ import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
-/** Verdicts, operations and transaction records in the JSON of docs/device.md. */
+/** Verdicts, operations and transaction records in the JSON of docs/reference/device.md. */
 public final class TransactionJson {
   private TransactionJson() {}
 

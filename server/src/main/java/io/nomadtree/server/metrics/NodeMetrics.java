@@ -26,7 +26,7 @@ import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
-/** All Prometheus metrics of one node, as docs/operations.md lists them. Thread-safe. */
+/** All Prometheus metrics of one node, as docs/operations/operations.md lists them. Thread-safe. */
 public final class NodeMetrics {
   /** A token with this subject can read the metrics, and needs no grant. */
   public static final String SUBJECT = "metrics";

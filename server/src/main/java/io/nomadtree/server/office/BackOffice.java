@@ -10,8 +10,8 @@ import java.util.List;
 import java.util.concurrent.Executor;
 
 /**
- * The plain JSON endpoints of docs/back-office.md. Each request blocks on its own virtual thread,
- * so it takes no thread from syncs. Thread-safe.
+ * The plain JSON endpoints of docs/office/back-office.md. Each request blocks on its own virtual
+ * thread, so it takes no thread from syncs. Thread-safe.
  */
 public final class BackOffice {
   private static final Executor VIRTUAL_THREADS = Thread::startVirtualThread;

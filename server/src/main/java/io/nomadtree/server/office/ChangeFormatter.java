@@ -17,7 +17,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Formats how a node differs between two timestamps, as the changes of docs/back-office.md.
+ * Formats how a node differs between two timestamps, as the changes of docs/office/back-office.md.
  *
  * @param isVisible whether the caller may see the state that a node has while it is at a path
  */

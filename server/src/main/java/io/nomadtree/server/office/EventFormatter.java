@@ -37,8 +37,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Formats decided transactions as the events of docs/back-office.md. Unless {@code subtree} is the
- * root, an event shows only what was inside it at the event's timestamp.
+ * Formats decided transactions as the events of docs/office/back-office.md. Unless {@code subtree}
+ * is the root, an event shows only what was inside it at the event's timestamp.
  *
  * @param subtree the names of a path that the caller may read
  * @param expandsMerges whether to list the steps of a mergeWithChildren, which needs its history

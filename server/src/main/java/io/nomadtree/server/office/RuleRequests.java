@@ -46,7 +46,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 
-/** The requests that set and read the rules of docs/rules.md. */
+/** The requests that set and read the rules of docs/concepts/rules.md. */
 final class RuleRequests {
   /** A device stores its rules with each save. */
   private static final int MAX_DOCUMENT_LENGTH = 64 << 10;

@@ -25,7 +25,7 @@ import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
-/** Parses the JSON of docs/rules.md. Every error names the rule and the key. */
+/** Parses the JSON of docs/concepts/rules.md. Every error names the rule and the key. */
 public final class RuleParser {
   /** The name of the root's ensured child that holds the rules. */
   public static final String NODE_NAME = ".rules";

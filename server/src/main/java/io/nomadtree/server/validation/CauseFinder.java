@@ -32,8 +32,9 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Names the cause of a failed guard, by the steps in docs/validation.md. It never decides whether a
- * transaction commits. It reads the tree with the effects of the transaction's earlier operations.
+ * Names the cause of a failed guard, by the steps in docs/concepts/validation.md. It never decides
+ * whether a transaction commits. It reads the tree with the effects of the transaction's earlier
+ * operations.
  */
 record CauseFinder(TreeFacts tree, FactHistory history, Chain chain) {
 

@@ -13,8 +13,8 @@ import java.util.List;
 import java.util.Set;
 
 /**
- * Evaluates tree operations by the rules of docs/validation.md. The result depends only on the
- * operation, the facts and the chain. For one thread at a time.
+ * Evaluates tree operations by the rules of docs/concepts/validation.md. The result depends only on
+ * the operation, the facts and the chain. For one thread at a time.
  */
 public final class Guards {
   private final Chain chain;

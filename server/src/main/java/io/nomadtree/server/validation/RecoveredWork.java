@@ -10,7 +10,7 @@ import java.util.Set;
 
 /**
  * The position of a transaction in the history that a restore has lost. See "After a restore" in
- * docs/validation.md.
+ * docs/concepts/validation.md.
  *
  * @param claim its fallback indexes are those of this transaction
  * @param successorBound no successor has committed at or below this timestamp

@@ -12,7 +12,8 @@ import java.util.function.Consumer;
 
 /**
  * Checks a history against the promises, on a sequential model that shares no code with the server
- * or the SDK. docs/checker.md lists the checks. The result is deterministic for one history.
+ * or the SDK. docs/internals/checker.md lists the checks. The result is deterministic for one
+ * history.
  *
  * <p>The history must hold every transaction that the cluster ever received.
  */

@@ -1,6 +1,6 @@
 package io.nomadtree.simulator.checker;
 
-/** What the system promises. docs/checker.md lists the checks of each. */
+/** What the system promises. docs/internals/checker.md lists the checks of each. */
 public enum Promise {
   EXACTLY_ONCE("promise 1 (atomic, exactly once)"),
   SERIALIZABLE("promise 2 (serializable)"),

@@ -5,8 +5,8 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * The result of a simulation, written as JSON. docs/simulator.md describes each key. Counts of
- * transactions cover the reps' offline work.
+ * The result of a simulation, written as JSON. docs/internals/simulator.md describes each key.
+ * Counts of transactions cover the reps' offline work.
  *
  * @param failures why the run did not pass; empty if it did
  */

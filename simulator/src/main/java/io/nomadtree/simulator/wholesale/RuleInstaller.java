@@ -28,7 +28,10 @@ public final class RuleInstaller {
     devices.recordOnlineCommit(commit);
   }
 
-  /** Returns the transaction that committed the rules. {@code document} is as in docs/rules.md. */
+  /**
+   * Returns the transaction that committed the rules. {@code document} is as in
+   * docs/concepts/rules.md.
+   */
   public static TransactionId addRules(ClusterEndpoint endpoint, String document)
       throws IOException, InterruptedException {
     JsonClient client = new JsonClient(endpoint);

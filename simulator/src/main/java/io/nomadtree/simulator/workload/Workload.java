@@ -6,7 +6,8 @@ import static io.nomadtree.simulator.workload.Checks.checkAtMost;
 import java.util.List;
 
 /**
- * The validated, immutable description of a simulation. docs/simulator.md describes each setting.
+ * The validated, immutable description of a simulation. docs/internals/simulator.md describes each
+ * setting.
  */
 public record Workload(
     long seed,

@@ -12,7 +12,10 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.slf4j.LoggerFactory;
 
-/** Runs the server and the SDK under seeded faults. docs/testing.md shows how to replay a seed. */
+/**
+ * Runs the server and the SDK under seeded faults. docs/internals/testing.md shows how to replay a
+ * seed.
+ */
 class DeterministicSimulationTest {
   private static final int SEED_COUNT = 300;
   private static final int CONFLICT_SEED_COUNT = 300;

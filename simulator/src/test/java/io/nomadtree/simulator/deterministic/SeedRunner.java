@@ -18,7 +18,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Runs a range of seeds on all cores, outside JUnit. It continues after a failure, and prints one
- * line for each. docs/testing.md shows its use.
+ * line for each. docs/internals/testing.md shows its use.
  */
 public final class SeedRunner {
   private static final int MAX_MESSAGE_LENGTH = 1500;

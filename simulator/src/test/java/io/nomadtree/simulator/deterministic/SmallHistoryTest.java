@@ -4,7 +4,10 @@ import io.nomadtree.server.simulation.Seeds;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** Runs a fixed sample of the {@link SmallHistory} space. docs/testing.md shows how to run all. */
+/**
+ * Runs a fixed sample of the {@link SmallHistory} space. docs/internals/testing.md shows how to run
+ * all.
+ */
 class SmallHistoryTest {
   private static final int SAMPLE_SIZE = 4000;
 
