@@ -15,6 +15,7 @@ import io.nomadtree.server.proto.ShardWrites;
 import io.nomadtree.server.proto.StoredConsumer;
 import io.nomadtree.server.proto.StoredRules;
 import io.nomadtree.server.proto.TokenEnding;
+import io.nomadtree.server.storage.KeySpace;
 import io.nomadtree.server.storage.Messages;
 import org.jspecify.annotations.Nullable;
 
@@ -55,16 +56,16 @@ final class ArchiveEntries {
     for (int i = 0; i < writes.getPutKeysCount(); i++) {
       ByteString key = writes.getPutKeys(i);
       ByteString value = writes.getPutValues(i);
-      if (key.byteAt(0) == ShardKeys.RESOLUTIONS) {
+      if (KeySpace.find(key.byteAt(0)) == KeySpace.RESOLUTIONS) {
         archived.addResolutions(Messages.parse(Resolution.parser(), value));
-      } else if (key.byteAt(0) == ShardKeys.DEVICES) {
+      } else if (KeySpace.find(key.byteAt(0)) == KeySpace.DEVICES) {
         archived.setDevice(translateDevice(key.toByteArray(), value));
       } else if (key.startsWith(CHUNK_PREFIX)) {
         archived.setCompressedChunk(value);
       }
     }
     for (ByteString key : writes.getDeletedKeysList()) {
-      if (key.byteAt(0) == ShardKeys.RESOLUTIONS) {
+      if (KeySpace.find(key.byteAt(0)) == KeySpace.RESOLUTIONS) {
         archived.addDisplacedTransactions(ShardKeys.getResolvedId(key.toByteArray()));
       }
     }
@@ -75,28 +76,24 @@ final class ArchiveEntries {
     for (int i = 0; i < writes.getPutKeysCount(); i++) {
       ByteString key = writes.getPutKeys(i);
       ByteString value = writes.getPutValues(i);
-      switch (key.byteAt(0)) {
-        case ShardKeys.DEVICES -> settings.addDevices(translateDevice(key.toByteArray(), value));
-        case ShardKeys.REVOCATIONS ->
-            settings.addRevokedSubjects(ShardKeys.getSubject(key.toByteArray()));
-        case ShardKeys.TOKEN_ENDINGS ->
+      switch (KeySpace.find(key.byteAt(0))) {
+        case DEVICES -> settings.addDevices(translateDevice(key.toByteArray(), value));
+        case REVOCATIONS -> settings.addRevokedSubjects(ShardKeys.getSubject(key.toByteArray()));
+        case TOKEN_ENDINGS ->
             settings.addTokenEndings(Messages.parse(TokenEnding.parser(), key.substring(1)));
-        case ShardKeys.RULES -> settings.addRules(Messages.parse(StoredRules.parser(), value));
-        case ShardKeys.CONSUMERS ->
-            settings.addConsumers(Messages.parse(StoredConsumer.parser(), value));
-        case ShardKeys.IDEMPOTENCY_SECRET -> settings.setIdempotencySecret(value);
-        case ShardKeys.TIMELINE ->
-            settings.setTimeline(Messages.parse(TimeCorrections.parser(), value));
-        default -> {}
+        case RULES -> settings.addRules(Messages.parse(StoredRules.parser(), value));
+        case CONSUMERS -> settings.addConsumers(Messages.parse(StoredConsumer.parser(), value));
+        case IDEMPOTENCY_SECRET -> settings.setIdempotencySecret(value);
+        case TIMELINE -> settings.setTimeline(Messages.parse(TimeCorrections.parser(), value));
+        case null, default -> {}
       }
     }
     for (ByteString key : writes.getDeletedKeysList()) {
-      switch (key.byteAt(0)) {
-        case ShardKeys.REVOCATIONS ->
-            settings.addReinstatedSubjects(ShardKeys.getSubject(key.toByteArray()));
-        case ShardKeys.CONSUMERS ->
+      switch (KeySpace.find(key.byteAt(0))) {
+        case REVOCATIONS -> settings.addReinstatedSubjects(ShardKeys.getSubject(key.toByteArray()));
+        case CONSUMERS ->
             settings.addDeletedConsumers(ShardKeys.getConsumerName(key.toByteArray()));
-        default -> {}
+        case null, default -> {}
       }
     }
     return settings.build();

@@ -6,13 +6,13 @@ import io.nomadtree.server.proto.AttemptKey;
 import io.nomadtree.server.proto.PreparedRound;
 import io.nomadtree.server.proto.TokenEnding;
 import io.nomadtree.server.storage.KeyBuilder;
+import io.nomadtree.server.storage.KeySpace;
 import io.nomadtree.server.tree.TreeKeys;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
-import java.util.List;
 
 /**
- * The keys of a shard's state outside the tree, which uses the prefixes 1 to 3 and 16 to 18.
+ * The keys of a shard's state outside the tree, under the prefixes of {@link KeySpace}.
  *
  * <pre>
  *  4                            ShardCounters
@@ -48,17 +48,6 @@ import java.util.List;
  * </pre>
  */
 public final class ShardKeys {
-  static final int RESOLUTIONS = 8;
-  static final int DEVICES = 10;
-  static final int REVOCATIONS = 11;
-  static final int TOKEN_ENDINGS = 14;
-  static final int RULES = 20;
-  static final int CONSUMERS = 40;
-  static final int IDEMPOTENCY_SECRET = 41;
-  static final int TIMELINE = 42;
-  private static final int TRANSACTIONS = 7;
-  private static final int RETRY_LINKS = 48;
-  private static final int WAITING_LINKS = 52;
 
   private ShardKeys() {}
 
@@ -81,7 +70,7 @@ public final class ShardKeys {
     }
 
     public byte[] getPrefixOfAllTerms() {
-      return new KeyBuilder(9).addByte(code).build();
+      return KeySpace.TRANSACTIONS.startKey().addByte(code).build();
     }
 
     /** Returns the prefix of the entries for {@code term}, which is empty in most indexes. */
@@ -105,19 +94,19 @@ public final class ShardKeys {
   }
 
   static boolean isTransactionKey(byte[] key) {
-    return key.length > 0 && key[0] == TRANSACTIONS;
+    return KeySpace.TRANSACTION_IDS.contains(key);
   }
 
   static boolean isDeviceKey(byte[] key) {
-    return key.length > 0 && key[0] == DEVICES;
+    return KeySpace.DEVICES.contains(key);
   }
 
   static byte[] getCountersKey() {
-    return new byte[] {4};
+    return KeySpace.COUNTERS.getPrefix();
   }
 
   static byte[] getPreparedPrefix() {
-    return new byte[] {5};
+    return KeySpace.PREPARED_ROUNDS.getPrefix();
   }
 
   static byte[] getPreparedKey(PreparedRound round) {
@@ -125,7 +114,7 @@ public final class ShardKeys {
   }
 
   public static byte[] getDecisionPrefix() {
-    return new byte[] {6};
+    return KeySpace.DECISIONS.getPrefix();
   }
 
   static byte[] getDecisionKey(AttemptKey attempt) {
@@ -133,15 +122,19 @@ public final class ShardKeys {
   }
 
   static byte[] getTransactionPrefix(long homeKey) {
-    return new KeyBuilder(TRANSACTIONS).addLong(homeKey).build();
+    return KeySpace.TRANSACTION_IDS.startKey().addLong(homeKey).build();
   }
 
   public static byte[] getTransactionKey(TransactionId id) {
-    return new KeyBuilder(TRANSACTIONS).addLong(id.getHomeKey()).addLong(id.getNonce()).build();
+    return KeySpace.TRANSACTION_IDS
+        .startKey()
+        .addLong(id.getHomeKey())
+        .addLong(id.getNonce())
+        .build();
   }
 
   public static byte[] getResolutionKey(TransactionId id) {
-    return new KeyBuilder(RESOLUTIONS).addLong(id.getHomeKey()).addLong(id.getNonce()).build();
+    return KeySpace.RESOLUTIONS.startKey().addLong(id.getHomeKey()).addLong(id.getNonce()).build();
   }
 
   static TransactionId getResolvedId(byte[] resolutionKey) {
@@ -153,11 +146,11 @@ public final class ShardKeys {
   }
 
   public static byte[] getResolutionPrefix() {
-    return new byte[] {RESOLUTIONS};
+    return KeySpace.RESOLUTIONS.getPrefix();
   }
 
   static byte[] getRetryLinkPrefix(long homeKey) {
-    return new KeyBuilder(RETRY_LINKS).addLong(homeKey).build();
+    return KeySpace.RETRY_LINKS.startKey().addLong(homeKey).build();
   }
 
   public static byte[] getRetryLinkKey(CommittedOperation resolve) {
@@ -168,26 +161,27 @@ public final class ShardKeys {
   }
 
   public static byte[] getRetryLinksCompleteKey() {
-    return new byte[] {49};
+    return KeySpace.RETRY_LINKS_COMPLETE.getPrefix();
   }
 
   public static byte[] getWaitingLinkPrefix(TransactionId firstAttempt) {
-    return new KeyBuilder(WAITING_LINKS)
+    return KeySpace.WAITING_LINKS
+        .startKey()
         .addLong(firstAttempt.getHomeKey())
         .addLong(firstAttempt.getNonce())
         .build();
   }
 
   public static byte[] getWaitingLinksCompleteKey() {
-    return new byte[] {53};
+    return KeySpace.WAITING_LINKS_COMPLETE.getPrefix();
   }
 
   public static byte[] getNoLegacyIdsKey() {
-    return new byte[] {47};
+    return KeySpace.NO_LEGACY_IDS.getPrefix();
   }
 
   public static byte[] getDevicePrefix() {
-    return new byte[] {DEVICES};
+    return KeySpace.DEVICES.getPrefix();
   }
 
   public static byte[] getDevicePrefix(String subject) {
@@ -203,7 +197,7 @@ public final class ShardKeys {
   }
 
   public static byte[] getRevocationPrefix() {
-    return new byte[] {REVOCATIONS};
+    return KeySpace.REVOCATIONS.getPrefix();
   }
 
   public static byte[] getTokenEndingKey(TokenEnding ending) {
@@ -215,11 +209,11 @@ public final class ShardKeys {
   }
 
   public static byte[] getRulesPrefix() {
-    return new byte[] {RULES};
+    return KeySpace.RULES.getPrefix();
   }
 
   public static byte[] getTokenEndingPrefix() {
-    return new byte[] {TOKEN_ENDINGS};
+    return KeySpace.TOKEN_ENDINGS.getPrefix();
   }
 
   /** Returns the subject in the key of a device or a revocation. */
@@ -229,7 +223,7 @@ public final class ShardKeys {
   }
 
   public static byte[] getConsumerPrefix() {
-    return new byte[] {CONSUMERS};
+    return KeySpace.CONSUMERS.getPrefix();
   }
 
   public static byte[] getConsumerKey(String name) {
@@ -241,64 +235,59 @@ public final class ShardKeys {
   }
 
   static byte[] getArchiveStateKey() {
-    return new byte[] {50};
+    return KeySpace.ARCHIVE_STATE.getPrefix();
   }
 
   static byte[] getArchiveEntryKey(long position) {
-    return new KeyBuilder(51).addLong(position).build();
+    return KeySpace.ARCHIVE_QUEUE.startKey().addLong(position).build();
   }
 
   public static byte[] getIdempotencySecretKey() {
-    return new byte[] {IDEMPOTENCY_SECRET};
+    return KeySpace.IDEMPOTENCY_SECRET.getPrefix();
   }
 
   public static byte[] getTimelineKey() {
-    return new byte[] {TIMELINE};
+    return KeySpace.TIMELINE.getPrefix();
   }
 
   public static byte[] getClockStepsKey() {
-    return new byte[] {43};
+    return KeySpace.CLOCK_STEPS.getPrefix();
   }
 
   public static byte[] getRetentionKey() {
-    return new byte[] {12};
+    return KeySpace.RETENTION_SAMPLES.getPrefix();
   }
 
   static byte[] getReadLeaseKey() {
-    return new byte[] {60};
+    return KeySpace.READ_LEASES.getPrefix();
   }
 
   public static byte[] getPrunedChunkKey() {
-    return new byte[] {13};
+    return KeySpace.PRUNED_CHUNK.getPrefix();
   }
 
   static byte[] getEpochKey() {
-    return new byte[] {30};
+    return KeySpace.EPOCH.getPrefix();
   }
 
   public static byte[] getOverrideKey() {
-    return new byte[] {34};
+    return KeySpace.OVERRIDE.getPrefix();
   }
 
   public static byte[] getDeferredPositionsKey() {
-    return new byte[] {35};
+    return KeySpace.DEFERRED_POSITIONS.getPrefix();
   }
 
   public static byte[] getSplitKey() {
-    return new byte[] {32};
+    return KeySpace.SPLIT.getPrefix();
   }
 
   public static byte[] getTrimmedSplitKey() {
-    return new byte[] {33};
-  }
-
-  /** Returns the one-byte prefixes that a home key follows. */
-  public static List<Integer> listHomeKeyPrefixes() {
-    return List.of(TRANSACTIONS, RESOLUTIONS, RETRY_LINKS, WAITING_LINKS);
+    return KeySpace.TRIMMED_SPLIT.getPrefix();
   }
 
   public static byte[] getIndexesPrefix() {
-    return new byte[] {9};
+    return KeySpace.TRANSACTIONS.getPrefix();
   }
 
   public static long getHomeKeyOfDevice(byte[] deviceKey) {

@@ -16,6 +16,7 @@ import io.nomadtree.server.proto.ShardCounters;
 import io.nomadtree.server.proto.ShardEntry;
 import io.nomadtree.server.proto.ShardWrites;
 import io.nomadtree.server.proto.StoredRules;
+import io.nomadtree.server.storage.KeySpace;
 import io.nomadtree.server.storage.KeyValueStore;
 import io.nomadtree.server.storage.Messages;
 import io.nomadtree.server.storage.WriteBatch;
@@ -225,7 +226,7 @@ public final class ShardState {
       batch.put(key, writes.getPutValues(i));
       tree.recordPut(key, batch);
       tokenEndings.recordPut(key);
-      if (key[0] == ShardKeys.RULES) {
+      if (KeySpace.RULES.contains(key)) {
         installRules(writes.getPutValues(i));
       }
     }

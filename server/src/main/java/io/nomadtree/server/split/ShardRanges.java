@@ -5,12 +5,11 @@ import io.nomadtree.server.rpc.KeyRange;
 import io.nomadtree.server.rpc.ShardRouter;
 import io.nomadtree.server.shard.ShardKeys;
 import io.nomadtree.server.storage.KeyBuilder;
+import io.nomadtree.server.storage.KeySpace;
 import io.nomadtree.server.storage.KeyValueStore;
 import io.nomadtree.server.storage.Messages;
-import io.nomadtree.server.tree.TreeKeys;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Derives a shard's range from its replicated state, which is the authority on it. */
@@ -47,9 +46,7 @@ public final class ShardRanges {
 
   /** Returns the prefixes of all keys that continue with a placement key. */
   static List<Integer> listPrefixes() {
-    return Stream.concat(
-            TreeKeys.listPartitionPrefixes().stream(), ShardKeys.listHomeKeyPrefixes().stream())
-        .toList();
+    return KeySpace.listRangeSpaces().stream().map(KeySpace::getPrefixByte).toList();
   }
 
   static byte[] getFirstStoreKey(int prefix, KeyRange range) {

@@ -3,6 +3,7 @@ package io.nomadtree.server.tree;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.codec.BigEndian;
 import io.nomadtree.server.storage.KeyBuilder;
+import io.nomadtree.server.storage.KeySpace;
 import io.nomadtree.server.storage.RangeCursor;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -40,12 +41,12 @@ public final class TreeKeys {
   static final int BLOCK_CELLS = 2;
   private static final int FIELDS = 1;
 
-  private static final int NODES = 1;
-  private static final int CHANGES = 2;
-  private static final int LINKS = 3;
-  private static final int CHECKPOINTS = 16;
-  private static final int PACKS = 17;
-  private static final int MARKERS = 18;
+  private static final int NODES = KeySpace.NODES.getPrefixByte();
+  private static final int CHANGES = KeySpace.RECORDS.getPrefixByte();
+  private static final int LINKS = KeySpace.LINKS.getPrefixByte();
+  private static final int CHECKPOINTS = KeySpace.CHECKPOINTS.getPrefixByte();
+  private static final int PACKS = KeySpace.PACKS.getPrefixByte();
+  private static final int MARKERS = KeySpace.INDEX_MARKERS.getPrefixByte();
   private static final int BLOCK_RECORD = 0;
   private static final int BLOCK_PREFIX_BYTES = 1 + NodeId.BYTE_COUNT;
   private static final int BLOCK_KEY_BYTES = BLOCK_PREFIX_BYTES + 1;
@@ -79,7 +80,7 @@ public final class TreeKeys {
   }
 
   static byte[] createBatchNumberKey() {
-    return new byte[] {NODES};
+    return KeySpace.NODES.getPrefix();
   }
 
   static long getPlacementKey(byte[] key) {
