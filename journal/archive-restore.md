@@ -59,7 +59,7 @@ The retention does not delete the lists of revocations within a live epoch. A di
 | The old clocks were ahead | The new epoch begins above the archive's ceiling. The cluster can have run on for a while, so it adds a day if the new clocks are over 10 s behind. A directory has no ceiling, so that case remains a known issue |
 | A restore by 0.2.0 or earlier | The lost range ends at the epoch's first verdict. That also rejects a few timestamps that were valid |
 | A named consumer after an older and then a newer backup | Its reads are refused unless every restore went to a latest cut. The message has no position in the form that programs parse, so that one with a cursor uses that |
-| An `epoch` beside each timestamp in requests | Not built. It helps only programs that send it, in a cluster without an archive |
+| An `epoch` beside each timestamp in requests | Built later. It helps only programs that send it, in a cluster without an archive, and [nothing else can](bugs/lost-base-accepted-by-transact.md) |
 
 ## Imports
 

@@ -16,8 +16,6 @@ not recognized.
 
 **Test.** `RestoreTest.lostTimestampIsNoBaseAndFirstIdempotencyKeyKeepsItsId`.
 
-**Open.** `RestoreGapScriptTest.rejectsALostTimestampAboveTheDateOfTheRestore` is expected to fail: once the new clocks have passed the lost timestamp, a read at it succeeds.
-
 **Failed attempt.** The restore began the new epoch 10 minutes ahead, and left the dates to a correction of the timeline. That test then passed.
 But the gaps add up. A script restored backup A, took and restored backup B, and restored A again, all with correct clocks. The second epoch's
 timestamps were now ahead of the third's, and a read at one succeeded 10 minutes later. Without the gap it is rejected. So the attempt moved
@@ -25,3 +23,14 @@ the bug from wrong clocks to right ones, and was dropped. A gap that does not ad
 
 **No fix is exact.** The restored cluster depends only on the backup and its own clocks. Take any timestamp T at which it serves a read. A lost cluster
 whose clocks were far enough ahead has served a read at the same T, and a request holds nothing but T. Only an epoch in each timestamp would tell them apart.
+
+**The epoch beside the timestamp.** `ReadRequest` and the JSON requests with a timestamp now take an `epoch`, as a device's transactions and cursors
+always did. That check is exact (`IssuedTimestampScriptTest.rejectsALostTimestampAboveTheDateOfTheRestore`). These options for a request without one were not built:
+
+| Option | Why not |
+|---|---|
+| Refuse it above the cut | It is the only sound rule, and never expires. Every program of 0.3.0 that sends back the timestamp of a read would fail for good after a restore, and so would every pinned reference, which stores 64 bits |
+| Accept only timestamps that the new epoch has issued | Both epochs issue the same ones: each millisecond's first is the same number. `nextTo` and watermarks are no commit timestamps either |
+| A random tag in each timestamp | The counter has 10 bits, and 10,000 commits a second need 4 of them. One lost timestamp in 64 would pass |
+| A random start for each epoch | The new epoch then reaches a sibling's timestamps also with right clocks, as in the failed attempt |
+| The backup reserves a range for its epoch | Two restores of one backup read the same bytes, and so begin at the same timestamp |

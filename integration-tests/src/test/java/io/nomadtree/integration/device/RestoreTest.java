@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.nomadtree.client.connection.Call;
 import io.nomadtree.client.connection.ClientOptions;
 import io.nomadtree.client.connection.Connection;
@@ -235,6 +236,19 @@ class RestoreTest extends RestoreTestBase {
     assertThatThrownBy(() -> api.get("/v1/diff", Map.of("path", "/", "from", lost)))
         .hasMessageContaining("a restore has lost");
     assertThat(getId(api.post("/v1/transact", move))).isEqualTo(getId(verdict));
+
+    // With wrong clocks, the first epoch can have issued any timestamp of the new one.
+    JsonNode tree = api.get("/v1/tree", Map.of("node", "/old"));
+    String timestamp = tree.get("timestamp").asText();
+    String epoch = tree.get("epoch").asText();
+    assertThat(api.get("/v1/tree", Map.of("node", "/old", "at", timestamp, "epoch", epoch)))
+        .isEqualTo(tree);
+    assertThatThrownBy(
+            () -> api.get("/v1/tree", Map.of("node", "/old", "at", timestamp, "epoch", "1")))
+        .hasMessageContaining("of epoch 1, which a restore has lost");
+    ((ObjectNode) delete).put("base", timestamp).put("epoch", "1");
+    assertThatThrownBy(() -> api.post("/v1/transact", delete))
+        .hasMessageContaining("of epoch 1, which a restore has lost");
   }
 
   @Test

@@ -216,7 +216,14 @@ public final class ClusterClock {
 
   /** Completes with {@code timestamp}, or fails if that is in the future or a restore lost it. */
   public CompletableFuture<Long> requirePast(long timestamp) {
-    return confirmPast(timestamp)
+    return requirePast(timestamp, 0);
+  }
+
+  /** As {@link #requirePast(long)}, for a timestamp of {@code epoch}, which is 0 if unknown. */
+  public CompletableFuture<Long> requirePast(long timestamp, int epoch) {
+    return getEpochs()
+        .thenAccept(epochs -> LostHistory.checkShared(epochs, timestamp, epoch))
+        .thenCompose(_ -> confirmPast(timestamp))
         .thenAccept(knownPast -> checkPast(timestamp, knownPast))
         .thenCompose(_ -> getEpochs())
         .thenCompose(epochs -> lostHistory.checkNotLost(epochs, timestamp))

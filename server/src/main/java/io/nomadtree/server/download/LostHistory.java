@@ -29,6 +29,16 @@ final class LostHistory {
             .toList());
   }
 
+  /** Throws {@code HISTORY_PRUNED} if {@code timestamp} is above the cut of {@code epoch}. */
+  static void checkShared(Epochs epochs, long timestamp, int epoch) {
+    if (timestamp > epochs.getSharedThrough(epoch)) {
+      throw new NomadtreeException(
+          ErrorCode.HISTORY_PRUNED,
+          "timestamp %s is in the history of epoch %s, which a restore has lost"
+              .formatted(Timestamps.format(timestamp), Integer.toUnsignedString(epoch)));
+    }
+  }
+
   /** Releases before 0.3.0 did not record it, so the epoch's first verdict stands in, or else 0. */
   private CompletableFuture<Long> findEnd(EpochOrigin origin) {
     long known = firstVerdictsByEpoch.getOrDefault(origin.getEpoch(), origin.getFirstTimestamp());

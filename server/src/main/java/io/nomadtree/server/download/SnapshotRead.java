@@ -257,7 +257,7 @@ public final class SnapshotRead {
   private CompletableFuture<Long> findTimestamp() {
     ClusterClock clock = services.clock();
     if (request.hasTimestamp()) {
-      return clock.requirePast(request.getTimestamp());
+      return clock.requirePast(request.getTimestamp(), request.getEpoch());
     }
     return request.hasUnixMillis()
         ? clock.resolveInstant(request.getUnixMillis()).thenCompose(clock::requirePast)

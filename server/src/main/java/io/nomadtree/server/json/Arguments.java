@@ -83,6 +83,16 @@ public final class Arguments {
     return isLatest(key) ? OptionalLong.empty() : OptionalLong.of(getTimestamp(key));
   }
 
+  /** Returns the epoch of the request's timestamps, or 0 if the key {@code epoch} is absent. */
+  public int getEpoch() {
+    String text = getText("epoch", "0");
+    try {
+      return Integer.parseUnsignedInt(text);
+    } catch (NumberFormatException e) {
+      throw createMalformed("\"epoch\" is \"%s\"; expected the epoch of a reply".formatted(text));
+    }
+  }
+
   /** Returns whether the value is "latest" or absent. */
   public boolean isLatest(String key) {
     return getText(key, LATEST).equals(LATEST);

@@ -91,7 +91,7 @@ public final class NodeJson {
     }
     request.findUnixMillis("at").ifPresent(read::setUnixMillis);
     if (!read.hasUnixMillis() && !request.isLatest("at")) {
-      read.setTimestamp(request.getTimestamp("at"));
+      read.setTimestamp(request.getTimestamp("at")).setEpoch(request.getEpoch());
     }
     return request.hasValue("depth") ? read.setDepth(request.getCount("depth", 0)) : read;
   }

@@ -113,7 +113,9 @@ record ClusterAccess(
   /** Returns the timestamp under {@code key}, or else the latest one. */
   long getTimestamp(Arguments request, String key) {
     OptionalLong timestamp = findTimestamp(request, key);
-    return timestamp.isPresent() ? checkPast(timestamp.getAsLong()) : getLatestTimestamp();
+    return timestamp.isPresent()
+        ? await(reads.clock().requirePast(timestamp.getAsLong(), request.getEpoch()))
+        : getLatestTimestamp();
   }
 
   /** Returns the timestamp under {@code key}, which can be in the future, unless it is latest. */

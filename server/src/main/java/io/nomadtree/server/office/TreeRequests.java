@@ -66,6 +66,7 @@ final class TreeRequests {
     } while (!page.getNextPageToken().isEmpty());
     return Json.createObject()
         .put("timestamp", Timestamps.format(page.getTimestamp()))
+        .put("epoch", Integer.toUnsignedString(cluster.getEpoch()))
         .set("node", NodeJson.formatTree(nodes, true));
   }
 
@@ -76,7 +77,8 @@ final class TreeRequests {
     ReplyMemory memory = new ReplyMemory(cluster);
     page.getNodesList().forEach(memory::addNode);
     memory.reserveHeap(0);
-    return NodeJson.formatPage(page, true);
+    return NodeJson.formatPage(page, true)
+        .put("epoch", Integer.toUnsignedString(cluster.getEpoch()));
   }
 
   /** Lists versions newest first, back to the horizon or to the node's entry into the grants. */
@@ -87,7 +89,12 @@ final class TreeRequests {
     long to =
         afterField.isEmpty()
             ? cluster.getTimestamp(request, "to")
-            : cluster.checkPast(Timestamps.parse(ChangeParts.removeSuffix(position)));
+            : ClusterAccess.await(
+                cluster
+                    .reads()
+                    .clock()
+                    .requirePast(
+                        Timestamps.parse(ChangeParts.removeSuffix(position)), request.getEpoch()));
     NodeId node = cluster.resolveLastHolder(request.getText("node"), to);
     String author = request.getText("author", "");
     String field = request.getText("field", "");

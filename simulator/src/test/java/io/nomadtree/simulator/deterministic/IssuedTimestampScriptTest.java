@@ -18,7 +18,6 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A timestamp above the last commit stays valid on a node whose time is below it or unknown. */
 class IssuedTimestampScriptTest extends ScriptedTestBase {
@@ -76,18 +75,32 @@ class IssuedTimestampScriptTest extends ScriptedTestBase {
 
   /** The clocks of the restored cluster start a minute behind the lost commit. */
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void rejectsALostTimestampAboveTheDateOfTheRestore() {
     BackupOperator.Backup backup = createBackup();
     simulation.runFor(60_000);
-    long lostTimestamp = getVerdict(queue(tx -> tx.add(acme, "stock", 5))).getTimestamp();
-    ReadRequest request = ReadRequest.newBuilder().setPath("/").setTimestamp(lostTimestamp).build();
+    assertThat(getVerdict(queue(tx -> tx.add(acme, "stock", 5))).getTimestamp()).isPositive();
+    ReadResponse lost = readAccount(_ -> {});
 
     restoreBackup(backup);
     simulation.runFor(120_000);
 
-    assertThatThrownBy(() -> cluster.call((node, operator) -> node.read(operator, request)))
+    assertThatThrownBy(
+            () ->
+                readAccount(
+                    read -> read.setTimestamp(lost.getTimestamp()).setEpoch(lost.getEpoch())))
         .hasMessageContaining("a restore has lost");
+    assertThat(
+            readAccount(read -> read.setTimestamp(lastCommitTimestamp).setEpoch(lost.getEpoch()))
+                .getNodesList())
+        .isNotEmpty();
+
+    // The same timestamp is a valid snapshot of the new epoch.
+    long unixMillis = Timestamps.toUnixMillis(lost.getTimestamp());
+    ReadResponse current = readAccount(read -> read.setUnixMillis(unixMillis + 1));
+    assertThat(
+            readAccount(read -> read.setTimestamp(lost.getTimestamp()).setEpoch(current.getEpoch()))
+                .getNodesList())
+        .isEqualTo(current.getNodesList());
   }
 
   private ReadResponse readAccount(Consumer<ReadRequest.Builder> timeSetter) {
