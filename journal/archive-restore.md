@@ -39,6 +39,10 @@ A sync does no more work because of the bases. The first backup used to switch o
 
 The retention does not delete the lists of revocations within a live epoch. A digest can recur, so a delete would race with the next manifest. Each is a few kilobytes.
 
+The checks that follow each write of a segment did not cover pages. An idle shard uploads no segment, so a leader whose mount was gone wrote its pages into the empty
+mount point, and the base counted: after two such bases, devices and the retention would have dropped what no base held. `MisplacedPagesScriptTest` reproduced it, also with a copy of the archive,
+which has the header. So the root's leader lists the pages before and after it writes the descriptor. A shard's own check of the header only keeps its pages off the wrong disk.
+
 ## Applying the log
 
 - **Order.** The design merged manifest by manifest. After an outage one manifest covers gigabytes, so that is not bounded. A shard's entries are not sorted either.

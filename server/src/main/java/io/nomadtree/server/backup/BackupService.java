@@ -5,6 +5,7 @@ import io.nomadtree.core.NodeId;
 import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.core.Timestamps;
 import io.nomadtree.protocol.ErrorCode;
+import io.nomadtree.server.archive.ArchiveNames;
 import io.nomadtree.server.download.ClusterClock;
 import io.nomadtree.server.download.ReadServices;
 import io.nomadtree.server.objectstore.ObjectStore;
@@ -250,8 +251,20 @@ public final class BackupService {
               + " has no archive in its configuration");
     }
     long pageId = leadership.getEnvironment().nextRandomLong();
-    return archive
-        .putObject(BaseBackups.getPageName(directory, pageId), response.getPage())
+    ObjectStore store = archive;
+    // Without the header, the pages would fill the file system below an empty mount point.
+    return store
+        .getObject(ArchiveNames.getHeaderName(state.getEpochs().getCurrent()))
+        .thenCompose(
+            header -> {
+              if (header.isEmpty()) {
+                throw Futures.createUnavailable(
+                    "the leader of shard %d finds no header in its archive"
+                        .formatted(leadership.getShardId()));
+              }
+              return store.putObject(
+                  BaseBackups.getPageName(directory, pageId), response.getPage());
+            })
         .thenApply(_ -> response.clearPage().setPageId(pageId));
   }
 

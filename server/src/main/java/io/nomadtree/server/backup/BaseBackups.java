@@ -6,6 +6,7 @@ import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.server.archive.ArchiveNames;
 import io.nomadtree.server.objectstore.DamagedObjectException;
 import io.nomadtree.server.objectstore.ObjectStore;
+import io.nomadtree.server.objectstore.ObjectStores;
 import io.nomadtree.server.proto.ArchiveManifest;
 import io.nomadtree.server.proto.BaseBackup;
 import io.nomadtree.server.storage.Messages;
@@ -13,6 +14,7 @@ import io.nomadtree.server.storage.StorageException;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -25,6 +27,8 @@ import java.util.concurrent.CompletableFuture;
  * </pre>
  */
 public final class BaseBackups {
+  private static final String PAGES = "pages/";
+
   private BaseBackups() {}
 
   /** Returns the directory of the base that follows the round of {@code start}. */
@@ -37,7 +41,37 @@ public final class BaseBackups {
   }
 
   public static String getPageName(String directory, long pageId) {
-    return directory + "pages/" + HexFormat.of().toHexDigits(pageId);
+    return directory + PAGES + HexFormat.of().toHexDigits(pageId);
+  }
+
+  /**
+   * Writes the descriptor, and succeeds only if one store has both it and all pages. A node whose
+   * mount is gone, or that uses a copy of the archive, writes elsewhere without an error.
+   */
+  static CompletableFuture<Void> writeDescriptor(
+      ObjectStore store, String directory, BaseBackup base) {
+    String name = getDescriptorName(directory);
+    return checkPages(store, directory, base)
+        .thenCompose(_ -> store.putObject(name, base.toByteString()))
+        .thenCompose(_ -> ObjectStores.getRequiredObject(store, name))
+        .thenCompose(_ -> checkPages(store, directory, base));
+  }
+
+  private static CompletableFuture<Void> checkPages(
+      ObjectStore store, String directory, BaseBackup base) {
+    return store
+        .listDirectory(directory + PAGES)
+        .thenApply(Set::copyOf)
+        .thenAccept(
+            names -> {
+              for (long pageId : base.getPageIdsList()) {
+                String name = getPageName(directory, pageId);
+                if (!names.contains(name)) {
+                  throw new DamagedObjectException(
+                      name, "is missing; check that all nodes use the same archive");
+                }
+              }
+            });
   }
 
   /** Yields the directories of the epoch's bases, complete or not, newest first. */

@@ -182,9 +182,7 @@ public final class BaseScheduler {
 
   private CompletableFuture<?> completeBase(
       BackupClient client, String directory, BaseBackup base) {
-    return retryStep(
-            () ->
-                getStore().putObject(BaseBackups.getDescriptorName(directory), base.toByteString()))
+    return retryStep(() -> BaseBackups.writeDescriptor(getStore(), directory, base))
         .thenCompose(
             _ ->
                 client.callFirstShard(

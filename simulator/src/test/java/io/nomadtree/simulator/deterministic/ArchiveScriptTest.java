@@ -14,19 +14,16 @@ import io.nomadtree.protocol.Verdict;
 import io.nomadtree.server.archive.ArchiveFormat;
 import io.nomadtree.server.archive.ArchiveNames;
 import io.nomadtree.server.archive.ArchiveSettings;
-import io.nomadtree.server.objectstore.ObjectStore;
 import io.nomadtree.server.proto.ArchiveEntry;
 import io.nomadtree.server.proto.ArchiveManifest;
 import io.nomadtree.server.proto.ClusterChange;
 import io.nomadtree.server.simulation.MemoryObjectStore;
 import io.nomadtree.server.sync.SyncInput;
-import java.lang.reflect.Proxy;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.IntSupplier;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -330,14 +327,6 @@ final class ArchiveScriptTest extends ArchiveTestBase {
 
   private long countBases() {
     return store.getObjects().keySet().stream().filter(name -> name.endsWith("/base")).count();
-  }
-
-  private static ObjectStore createDelegatingStore(Supplier<ObjectStore> delegate) {
-    return (ObjectStore)
-        Proxy.newProxyInstance(
-            ObjectStore.class.getClassLoader(),
-            new Class<?>[] {ObjectStore.class},
-            (_, method, arguments) -> method.invoke(delegate.get(), arguments));
   }
 
   private void uploadAsImport(SimulatedDevice device) {

@@ -10,15 +10,18 @@ import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.protocol.Verdict;
 import io.nomadtree.server.archive.ArchiveSettings;
 import io.nomadtree.server.auth.Principal;
+import io.nomadtree.server.objectstore.ObjectStore;
 import io.nomadtree.server.proto.ArchiveManifest;
 import io.nomadtree.server.retention.RetentionPolicy;
 import io.nomadtree.server.simulation.MemoryObjectStore;
 import io.nomadtree.server.simulation.SimulatedNode;
 import io.nomadtree.server.simulation.Simulation;
 import io.nomadtree.server.sync.NodeCore;
+import java.lang.reflect.Proxy;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
 
 /** Scripts on three nodes and three shards that archive to a simulated store. */
 abstract class ArchiveTestBase {
@@ -77,6 +80,14 @@ abstract class ArchiveTestBase {
                 ArchiveSettings.DEFAULT_BASE_INTERVAL,
                 ArchiveSettings.DEFAULT_RETENTION));
     restartNodes();
+  }
+
+  static ObjectStore createDelegatingStore(Supplier<ObjectStore> delegate) {
+    return (ObjectStore)
+        Proxy.newProxyInstance(
+            ObjectStore.class.getClassLoader(),
+            new Class<?>[] {ObjectStore.class},
+            (_, method, arguments) -> method.invoke(delegate.get(), arguments));
   }
 
   final void restartNodes() {
