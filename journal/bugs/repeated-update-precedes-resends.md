@@ -13,7 +13,11 @@ anything then stops before it writes. `--before-resends` states that it had prec
 That alone failed the rerun, whose only store was newer than the backup. If a restored cluster knows no store, it now awaits the first one.
 
 **Open.** If lost work came before and after the update, neither order is right. Its timestamp was lost with it, and no device or backup has that. The manual says to use a current file then.
-A store that is newer than the backup is not awaited, because the cluster does not know it.
+
+**A store that is newer than the backup** was still not awaited once every known store had synced, because the cluster has no record of it. No evidence can rule such a store out,
+so the update is now refused for the whole resend period, until the operator passes `--after-resends EPOCH`. That replaced the rule about the first store. The option takes the epoch because
+a plain flag would stay in a nightly script and disable the check at the next restore. Making a resent `add` wait behind a later `set` was rejected on paper: the orders of
+every late device would go to the inbox after each stock update. `RepeatedImportTest.waitsForAStoreThatIsNewerThanTheBackup` fails without the change.
 
 **Cost.** After a restore or a forced rejoin, one absent device stops updates for up to 30 days, until it is retired or the option is passed. The store's record, and the
 request and reply of a read, have one more field each, in unreleased formats.

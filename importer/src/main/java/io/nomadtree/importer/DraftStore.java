@@ -21,9 +21,9 @@ import org.jspecify.annotations.Nullable;
  * Indexes start at 1, and a parent has a lower one than its children. Not thread-safe.
  */
 final class DraftStore {
-  private static final String SUBTREE_INDEXES =
+  private static final String SUBTREE_QUERY =
       "WITH RECURSIVE chosen(i) AS (VALUES (?) UNION ALL SELECT drafts.rowid FROM chosen CROSS JOIN drafts ON parent = i) ";
-  private static final String NODE_INDEX = "WITH chosen(i) AS (VALUES (?)) ";
+  private static final String SINGLE_NODE_QUERY = "WITH chosen(i) AS (VALUES (?)) ";
 
   private final PlanStore store;
   private long draftCount;
@@ -153,7 +153,7 @@ final class DraftStore {
 
   /** Returns the draft at {@code index}, and on request its descendants, by index. */
   SequencedMap<Long, Draft> loadDrafts(long index, boolean withDescendants) {
-    String indexes = withDescendants ? SUBTREE_INDEXES : NODE_INDEX;
+    String indexes = withDescendants ? SUBTREE_QUERY : SINGLE_NODE_QUERY;
     SequencedMap<Long, Draft> drafts = new TreeMap<>();
     store.forEachRow(
         indexes + "SELECT i, drafts.* FROM chosen CROSS JOIN drafts ON drafts.rowid = i",

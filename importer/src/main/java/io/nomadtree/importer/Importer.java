@@ -21,7 +21,7 @@ public record Importer(
     @Nullable Path mappingFile,
     boolean hasParts,
     boolean isUpdate,
-    boolean precedesResends,
+    ResendOrder resendOrder,
     boolean deletesMissing,
     DeletionLimit deletionLimit,
     @Nullable Long expectedRowCount,
@@ -99,8 +99,7 @@ public record Importer(
       ServerClient server, Uploader.Settings settings, Report report) throws IOException {
     if (isUpdate) {
       Updater.Options options = new Updater.Options(deletesMissing, deletionLimit, isDryRun);
-      return fingerprint ->
-          new UpdateTarget(server, targetPath, fingerprint, options, precedesResends);
+      return fingerprint -> new UpdateTarget(server, targetPath, fingerprint, options, resendOrder);
     }
     if (mappingFile == null && ExportReader.hasEnsuredRoot(inputs.getFirst(), targetPath)) {
       return fingerprint ->

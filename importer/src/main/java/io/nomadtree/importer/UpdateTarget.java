@@ -25,7 +25,8 @@ final class UpdateTarget implements ImportTarget {
   private final PathResolver paths;
   private final Updater.Options options;
   private final Hasher insertHasher = new Hasher();
-  private final boolean awaitsResends;
+  private final ResendOrder resendOrder;
+  private final ReadResponse resendStatus;
   private boolean hasDrafts;
   private @Nullable Updater updater;
 
@@ -34,18 +35,16 @@ final class UpdateTarget implements ImportTarget {
       String path,
       long fingerprint,
       Updater.Options options,
-      boolean precedesResends) {
+      ResendOrder resendOrder) {
     // This read is first, so that the snapshot has the resends that it counts as finished.
-    awaitsResends =
-        !precedesResends
-            && server
-                .readPage(
-                    ReadRequest.newBuilder()
-                        .setPath(path)
-                        .setDepth(0)
-                        .setChecksResends(true)
-                        .build())
-                .getAwaitsResends();
+    resendStatus =
+        server.readPage(
+            ReadRequest.newBuilder()
+                .setPath(path)
+                .setDepth(0)
+                .setChecksResends(!resendOrder.precedesResends())
+                .build());
+    this.resendOrder = resendOrder;
     this.server = server;
     this.options = options;
     snapshot = NewTarget.readNode(server, TreePaths.parse(path));
@@ -129,12 +128,8 @@ final class UpdateTarget implements ImportTarget {
   public void checkPlan() {
     Objects.requireNonNull(updater).checkDeletionLimit();
     Updater.Counts counts = updater.getCounts();
-    if (awaitsResends && counts.changedFieldCount() + counts.deletedCount() > 0) {
-      throw new IllegalStateException(
-          "this run changed nothing: some devices have not resent their work since a restore,"
-              + " so the update could delete the parents of their orders, or count their additions twice;"
-              + " import a current file once they have synced or are retired,"
-              + " or pass --before-resends if the file sets no field that devices add to");
+    if (counts.changedFieldCount() + counts.deletedCount() > 0) {
+      resendOrder.checkUpdate(resendStatus);
     }
   }
 

@@ -211,7 +211,7 @@ class ImportCompletenessTest extends BulkTestBase {
             target,
             /* fingerprint= */ 0,
             new Updater.Options(true, new DeletionLimit(1, false), false),
-            /* precedesResends= */ false);
+            ResendOrder.UNKNOWN);
     commitEdit(tx -> tx.merge(tx.resolve(items + "/b"), tx.resolve(items + "/a")));
 
     assertThatThrownBy(

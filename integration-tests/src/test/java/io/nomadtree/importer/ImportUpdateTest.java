@@ -154,7 +154,7 @@ class ImportUpdateTest extends BulkTestBase {
             target,
             /* fingerprint= */ 0,
             new Updater.Options(false, DeletionLimit.DEFAULT, false),
-            /* precedesResends= */ false);
+            ResendOrder.UNKNOWN);
     try (Device device = openDevice()) {
       device.transact(tx -> tx.set(tx.resolve(target + "/products/c"), "successor", "none"));
       syncDevice(device);

@@ -7,6 +7,7 @@ import io.nomadtree.cli.device.EndpointConnection;
 import io.nomadtree.client.connection.ClientOptions;
 import io.nomadtree.importer.DeletionLimit;
 import io.nomadtree.importer.Importer;
+import io.nomadtree.importer.ResendOrder;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -92,6 +93,13 @@ public final class ImportCommand implements Callable<Integer> {
   private boolean precedesResends;
 
   @Option(
+      names = "--after-resends",
+      paramLabel = "EPOCH",
+      description =
+          "With --update, confirm that the devices which are newer than the backup have synced since the restore that began EPOCH.")
+  private @Nullable Integer resentEpoch;
+
+  @Option(
       names = "--expect-rows",
       paramLabel = "N",
       description = "Write nothing unless the files together have this many rows.")
@@ -144,7 +152,7 @@ public final class ImportCommand implements Callable<Integer> {
                 mappingFile,
                 hasParts,
                 isUpdate,
-                precedesResends,
+                new ResendOrder(precedesResends, resentEpoch),
                 deletesMissing,
                 parseDeletionLimit(),
                 expectedRowCount,
@@ -177,8 +185,8 @@ public final class ImportCommand implements Callable<Integer> {
       throw createUsageError(
           "--delete-missing needs --update, and excludes --skip-bad-rows, since it would delete the nodes of bad rows");
     }
-    if (precedesResends && !isUpdate) {
-      throw createUsageError("--before-resends needs --update");
+    if ((precedesResends || resentEpoch != null) && !isUpdate) {
+      throw createUsageError("--before-resends and --after-resends need --update");
     }
     if (maxDeletes != null && !deletesMissing) {
       throw createUsageError("--max-deletes needs --delete-missing");

@@ -95,12 +95,35 @@ class RepeatedImportTest extends RestoreTestBase {
             () -> importRows("acme,A", "--update", "--delete-missing", "--max-deletes=1"))
         .hasMessageContaining("have not resent their work");
     rep.sync();
-    assertThatThrownBy(() -> importRows("acme,C", "--update"))
+    assertThatThrownBy(() -> importRows("acme,C", "--update", "--after-resends", getEpoch()))
         .hasMessageContaining("have not resent their work");
     runOnCluster(List.of("devices", "retire", "lost"));
-    importRows("acme,A", "--update", "--delete-missing", "--max-deletes=1");
+    importRows(
+        "acme,A", "--update", "--delete-missing", "--max-deletes=1", "--after-resends", getEpoch());
 
     assertThat(listNodeIds("/sales/bolt/order")).hasSize(1);
+  }
+
+  @Test
+  void waitsForAStoreThatIsNewerThanTheBackup() throws IOException {
+    importRows("acme,A\nbolt,B");
+    JsonDevice knownRep = openDevice("known");
+    Path backup = createBackup("backup");
+    JsonDevice newRep = commitOrder();
+    restoreCluster(backup, LAYOUT);
+    knownRep.sync();
+
+    assertThatThrownBy(
+            () -> importRows("acme,A", "--update", "--delete-missing", "--max-deletes=1"))
+        .hasMessageContaining("--after-resends " + getEpoch());
+    assertThatThrownBy(() -> importRows("acme,C", "--update", "--after-resends=1"))
+        .hasMessageContaining("--after-resends " + getEpoch());
+    newRep.sync();
+    importRows(
+        "acme,C", "--update", "--delete-missing", "--max-deletes=1", "--after-resends", getEpoch());
+
+    assertThat(listNodeIds("/sales/bolt/order")).hasSize(1);
+    assertThat(openDevice("office").getField("/sales/acme", "city")).isEqualTo("\"C\"");
   }
 
   @Test
@@ -158,7 +181,7 @@ class RepeatedImportTest extends RestoreTestBase {
 
     // The backup has no store, and the update still waits.
     assertThatThrownBy(() -> importRows("acme,Z", "--update"))
-        .hasMessageContaining("have not resent their work");
+        .hasMessageContaining("--after-resends");
     importRows("cole,C\nbolt,B", "--update");
     rep.sync();
 
@@ -207,6 +230,12 @@ class RepeatedImportTest extends RestoreTestBase {
         () -> assertThat(listNodeIds("/sales/north/acme")).isNotEmpty().isNotEqualTo(lostPartIds),
         () -> assertThat(result.exitCode()).isEqualTo(3),
         () -> assertThat(listNodeIds("/copy")).isEqualTo(lostCopyIds));
+  }
+
+  private int getEpoch() {
+    try (ServerClient server = createServerClient()) {
+      return server.readPage(ReadRequest.newBuilder().setPath("/").setDepth(0).build()).getEpoch();
+    }
   }
 
   private JsonDevice commitOrder() {

@@ -163,7 +163,7 @@ public final class SnapshotRead {
             services.executor());
   }
 
-  /** If the backup knows no store, any device can have resends until the first one has synced. */
+  /** A store that is newer than the backup has no record, so only the period rules it out. */
   private CompletableFuture<Void> checkResends(Epochs epochs) {
     long periodStart =
         response.getTimestamp() - Timestamps.fromDurationMillis(Epochs.RESEND_PERIOD.toMillis());
@@ -174,11 +174,11 @@ public final class SnapshotRead {
             DeviceQuery.newBuilder()
                 .setAwaitedEpoch(epochs.getCurrent())
                 .setSyncedAfter(periodStart))
-        .thenAcceptBoth(
-            hasDevice(DeviceQuery.newBuilder()),
-            (hasAwaitedStore, hasAnyStore) ->
-                response.setAwaitsResends(
-                    hasAwaitedStore || (!hasAnyStore && epochs.getFirstTimestamp() > periodStart)));
+        .thenAccept(
+            hasAwaitedStore ->
+                response
+                    .setAwaitsKnownStore(hasAwaitedStore)
+                    .setAwaitsResends(hasAwaitedStore || epochs.getFirstTimestamp() > periodStart));
   }
 
   private CompletableFuture<Boolean> hasDevice(DeviceQuery.Builder query) {
