@@ -34,7 +34,9 @@ Now a recovered order keeps its ID, and two rules replace the derived nonces, th
 What remains:
 
 - If the office dismisses a placeholder whose operations it did see, the device still lists it. A retry is refused as already resolved, and that removes it.
-- A store in which SDK 0.3.0 has appended the order under its derived nonce does not recover it again. A copy from before that can, and a person's retry then commits it a second time.
-  The server cannot link the two IDs. It takes an unreadable page, a dismissal, a recovery before the upgrade, and a copy that recovers the page after it.
+- A store in which SDK 0.3.0 has appended the order under its derived nonce does not recover it again. A copy from before that can, and a person's retry then committed it a second time.
+  We had written that the server cannot link the two IDs. That was wrong: the nonce was derived by an odd multiplier, which has an inverse. The retry of a `DAMAGED` placeholder now
+  locks and reads both aliases, and is refused if either is resolved (`RecoveredAliasScriptTest`). The entry that remains in the inbox can still be dismissed.
+  Going back to the derived nonce on the device would have brought back its four bugs.
 
 Tests: `RestorePlaceholderTest`, which now includes the copy, and three cases of `log-recovery.test.ts` that were expected to fail.

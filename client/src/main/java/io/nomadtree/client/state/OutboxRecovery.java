@@ -24,9 +24,6 @@ import java.util.Map;
  * it.
  */
 final class OutboxRecovery {
-  /** SDK 0.3.0 appended the transaction of a dismissed placeholder under its nonce times this. */
-  private static final long NONCE_MULTIPLIER = 0x9e3779b97f4a7c15L;
-
   private final DeviceStore store;
   private final Outbox outbox;
 
@@ -103,7 +100,7 @@ final class OutboxRecovery {
       }
       long nonce = original.transaction().getId().getNonce();
       long lostNonce = state.getLostNoncesOrDefault(original.sequence(), 0);
-      if (lostNonce == nonce * NONCE_MULTIPLIER) {
+      if (lostNonce == nonce * Placeholders.NONCE_MULTIPLIER) {
         continue;
       }
       // A store that had lost its identity has a new home key. Node IDs depend only on the nonce.

@@ -2,6 +2,7 @@ package io.nomadtree.server.commit;
 
 import com.google.protobuf.ByteString;
 import io.nomadtree.core.Claims;
+import io.nomadtree.core.Placeholders;
 import io.nomadtree.core.TransactionIds;
 import io.nomadtree.protocol.CommittedOperation;
 import io.nomadtree.protocol.ErrorCode;
@@ -89,6 +90,14 @@ final class ResolutionTracker {
     Resolution previous = getRecord(id, target);
     if (previous.hasResolvedBy()) {
       throw Failure.createRefusal(GuardFailure.ALREADY_RESOLVED, previous.getResolvedBy());
+    }
+    if (!resolve.getDismissed()) {
+      for (TransactionId alias : Placeholders.listAliases(target.getEnvelope())) {
+        Resolution other = getRecord(alias, getTransaction(alias));
+        if (other.hasResolvedBy()) {
+          throw Failure.createRefusal(GuardFailure.ALREADY_RESOLVED, other.getResolvedBy());
+        }
+      }
     }
     if (resolve.getDismissed() && predatesRestore && hasUnseenResend(previous)) {
       throw Failure.createInvalid(
