@@ -18,6 +18,7 @@ import io.nomadtree.protocol.SetField;
 import io.nomadtree.protocol.Value;
 import io.nomadtree.simulator.checker.Fact.Aspect;
 import io.nomadtree.simulator.checker.Grants.Permission;
+import java.text.Normalizer;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -507,6 +508,9 @@ final class Evaluation {
   private void requireFreeName(ModelNode parent, String name, @Nullable ByteString claimantId)
       throws InapplicableException {
     ModelNode holder = parent.findLiveChild(name);
+    for (Normalizer.Form form : List.of(Normalizer.Form.NFC, Normalizer.Form.NFD)) {
+      holder = holder != null ? holder : parent.findLiveChild(Normalizer.normalize(name, form));
+    }
     if (holder == null || holder.getId().equals(claimantId)) {
       return;
     }
