@@ -32,6 +32,15 @@ test("normalizes new names, paths and subscriptions", async () => {
   expect(listNodes(rep, acme).map(({ name }) => name)).toEqual([NFC, NFC]);
 });
 
+test("rejects a new sibling of a stored NFD name", async () => {
+  const { office, acme } = await createTree();
+  await commitTransaction(office, (tx) => tx.append({ op: "ensure", parent: acme, name: NFD }));
+
+  await expect(commitTransaction(office, (tx) => tx.ensure(acme, NFC))).rejects.toThrow(
+    /another Unicode form/,
+  );
+});
+
 test("keeps a stored NFD name reachable, also through a merge", async () => {
   const { office, path, acme, bolt } = await createTree();
   // The wire form is what earlier releases queued.

@@ -17,6 +17,11 @@ export function selectSpelling(name: string, isStored: (name: string) => boolean
   return normalized === name || isStored(name) ? name : normalized;
 }
 
+/** Returns the NFC and NFD forms that differ from `name`. No sibling of a new name may have them. */
+export function listOtherForms(name: string): string[] {
+  return [name.normalize("NFC"), name.normalize("NFD")].filter((form) => form !== name);
+}
+
 /** Returns valid `subscriptions` with the other spellings of their paths added. */
 export function addSpellings(subscriptions: readonly Subscription[]): Subscription[] {
   const expanded = subscriptions.flatMap(({ path, depth, excludedPaths = [] }) =>

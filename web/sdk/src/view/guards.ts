@@ -2,6 +2,7 @@ import { checkLimit, GuardError } from "../model/errors.js";
 import { findFieldFailure, type FieldFailure } from "../model/field-rules.js";
 import { getEnsuredId, type NodeId } from "../model/ids.js";
 import { MAX_DEPTH } from "../model/limits.js";
+import { listOtherForms } from "../model/node-names.js";
 import type { FieldOperation, Operation } from "../model/operation.js";
 import { describeValue, isLiveReference, type Value } from "../model/values.js";
 import { predictFallback } from "./observations.js";
@@ -103,8 +104,21 @@ export class Guards {
   }
 
   #checkNameFree(parent: NodeId | undefined, name: string, allowedHolder: NodeId | undefined) {
-    if (parent && name !== "" && this.overlay.findChild(parent, name, allowedHolder)) {
-      throw new GuardError("NAME_TAKEN", `node ${parent} already has a child named "${name}"`);
+    if (!parent || name === "") {
+      return;
+    }
+    const message = `node ${parent} already has a child named "${name}"`;
+    if (this.overlay.findChild(parent, name, allowedHolder)) {
+      throw new GuardError("NAME_TAKEN", message);
+    }
+    if (
+      listOtherForms(name).some((form) => this.overlay.findChild(parent, form, allowedHolder)) &&
+      !this.overlay.findChild(parent, name)
+    ) {
+      throw new GuardError(
+        "NAME_TAKEN",
+        `${message} in another Unicode form; "nomadtree normalize-names" converts stored names`,
+      );
     }
   }
 

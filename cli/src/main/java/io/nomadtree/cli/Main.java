@@ -9,6 +9,7 @@ import io.nomadtree.cli.device.DeviceCommand;
 import io.nomadtree.cli.office.DiffCommand;
 import io.nomadtree.cli.office.FeedCommand;
 import io.nomadtree.cli.office.HistoryCommand;
+import io.nomadtree.cli.office.NormalizeNamesCommand;
 import io.nomadtree.cli.office.RulesCommand;
 import io.nomadtree.cli.office.TreeCommand;
 import io.nomadtree.cli.simulate.DemoCommand;
@@ -48,6 +49,7 @@ import picocli.CommandLine.ScopeType;
       DiffCommand.class,
       FeedCommand.class,
       RulesCommand.class,
+      NormalizeNamesCommand.class,
       ImportCommand.class,
       ExportCommand.class,
       BackupCommand.class,

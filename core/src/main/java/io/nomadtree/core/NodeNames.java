@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Unicode normalization of the names and paths that callers supply. A new name is in NFC. The
@@ -39,6 +40,40 @@ public final class NodeNames {
   /** Returns whether the name that a caller supplied selects {@code storedName}. */
   public static boolean selectsName(String suppliedName, String storedName) {
     return suppliedName.equals(storedName) || toNfc(suppliedName).equals(storedName);
+  }
+
+  /**
+   * Returns the names that no sibling of a node called {@code name} may have: {@code name} first,
+   * and then its NFC and NFD forms if they differ. An unnamed node has none.
+   */
+  public static List<String> listConflictingNames(String name) {
+    if (isAscii(name)) {
+      return name.isEmpty() ? List.of() : List.of(name);
+    }
+    return Stream.of(name, toNfc(name), Normalizer.normalize(name, Normalizer.Form.NFD))
+        .distinct()
+        .filter(spelling -> !isTooLong(spelling))
+        .collect(Collectors.toList());
+  }
+
+  /** Returns the end of a {@code NAME_TAKEN} message about a sibling called {@code takenName}. */
+  public static String describeOtherForm(String name, String takenName) {
+    return takenName.equals(name)
+        ? ""
+        : " in another Unicode form; \"nomadtree normalize-names\" converts stored names";
+  }
+
+  public static boolean isNormalized(String name) {
+    return Normalizer.isNormalized(name, Normalizer.Form.NFC);
+  }
+
+  private static boolean isAscii(String name) {
+    for (int i = 0; i < name.length(); i++) {
+      if (name.charAt(i) >= 0x80) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** Returns {@code name}, or its NFC form if only that can be stored. Throws if neither can. */

@@ -6,6 +6,7 @@ import io.nomadtree.core.FieldRules;
 import io.nomadtree.core.FieldRules.FieldOperation;
 import io.nomadtree.core.Limits;
 import io.nomadtree.core.NodeId;
+import io.nomadtree.core.NodeNames;
 import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.core.Values;
 import io.nomadtree.protocol.ErrorCode;
@@ -155,10 +156,18 @@ final class Guards {
   }
 
   private void checkNameFree(NodeId parent, String name, @Nullable NodeId allowedHolder) {
-    if (!name.isEmpty() && overlay.findOtherChild(parent, name, allowedHolder) != null) {
-      throw new GuardException(
-          GuardFailure.NAME_TAKEN,
-          "node " + parent + " already has a child named \"" + name + "\"");
+    for (String spelling : NodeNames.listConflictingNames(name)) {
+      if (overlay.findOtherChild(parent, spelling, allowedHolder) != null
+          && (spelling.equals(name) || overlay.findChild(parent, name) == null)) {
+        throw new GuardException(
+            GuardFailure.NAME_TAKEN,
+            "node "
+                + parent
+                + " already has a child named \""
+                + name
+                + '"'
+                + NodeNames.describeOtherForm(name, spelling));
+      }
     }
   }
 

@@ -4,24 +4,31 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.nomadtree.client.Device;
 import io.nomadtree.client.view.GuardException;
 import io.nomadtree.client.view.TreeNode;
 import io.nomadtree.core.NodeId;
+import io.nomadtree.integration.commands.CommandResult;
+import io.nomadtree.integration.device.ClusterTestBase;
 import io.nomadtree.protocol.Ensure;
 import io.nomadtree.protocol.Operation;
+import io.nomadtree.protocol.Rename;
 import io.nomadtree.protocol.Subscription;
+import io.nomadtree.server.json.Json;
 import java.net.URLEncoder;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The two Unicode forms of one name select one node, through the SDK and the JSON API. */
 class UnicodeNameTest extends OfficeTestBase {
   private static final String NFC = "K\u00f6ln";
   private static final String NFD = "Ko\u0308ln";
+  private static final String MIXED = "K\u00f6ln-Su\u0308d";
+  private static final String MIXED_IN_NFC = "K\u00f6ln-S\u00fcd";
 
   @Test
   void deviceNormalizesNewNamesAndPaths() {
@@ -111,48 +118,114 @@ class UnicodeNameTest extends OfficeTestBase {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void nfcSpellingSelectsAStoredNfdName() {
-    NodeId top = NodeId.parse(admin.getId("~"));
+  void refusesASiblingInAnotherForm() {
     Device office = openDevice(admin);
-    Ensure.Builder ensure = Ensure.newBuilder().setParent(top.toBytes()).setName(NFD);
-    office.transact(edit -> edit.append(Operation.newBuilder().setEnsure(ensure).build()));
-    syncWithoutRefusals(office);
+    Device outdated = openDevice(admin);
+    NodeId top = NodeId.parse(admin.getId("~"));
+    ensureExactName(office, top, NFD);
+    admin.commit(formatInsert("~/west", NFC, "{}"));
 
-    admin.commit(formatEnsure("~", NFC));
-    syncWithoutRefusals(office);
+    for (String operation :
+        List.of(
+            formatEnsure("~", NFC),
+            formatInsert("~", NFC, "{}"),
+            formatMove("~/west/" + NFC, "~"),
+            "{'op':'rename','node':'~/east','name':'%s'}".formatted(NFC))) {
+      assertThat(admin.transact("twin" + operation.hashCode(), operation).toString())
+          .contains("NAME_TAKEN", "normalize-names");
+    }
+    assertThatThrownBy(() -> office.transact(edit -> edit.ensure(top, NFC)))
+        .isInstanceOf(GuardException.class)
+        .hasMessageContaining("another Unicode form");
+    NodeId westId = NodeId.parse(admin.getId("~/west"));
+    outdated.transact(edit -> edit.append(createEnsure(westId, NFD)));
+    assertThat(outdated.sync(SYNC_TIMEOUT).isComplete()).isTrue();
 
-    assertThat(listChildNames(office, "")).containsExactly(NFD, "east", "west");
+    assertThat(outdated.getRefusals()).hasSize(1);
+    assertThat(listChildNames(outdated, "")).containsExactly(NFD, "east", "west");
+    assertThat(listChildNames(outdated, "/west")).containsExactly(NFC, "acme");
   }
 
   @Test
-  void nfcSubscriptionGetsWhatIsWrittenAtItsPathBesideAStoredNfdName() {
-    NodeId top = NodeId.parse(admin.getId("~"));
+  void commandConvertsStoredNamesAndForwardsQueuedWork() {
     Device office = openDevice(admin);
-    Ensure.Builder ensure = Ensure.newBuilder().setParent(top.toBytes()).setName(NFD);
-    office.transact(edit -> edit.append(Operation.newBuilder().setEnsure(ensure).build()));
+    NodeId city = ensureExactName(office, NodeId.parse(admin.getId("~")), NFD);
+    NodeId district = ensureExactName(office, city, MIXED);
+    Rename.Builder rename =
+        Rename.newBuilder().setNode(NodeId.parse(admin.getId("~/west/acme")).toBytes());
+    office.transact(
+        edit -> {
+          edit.append(Operation.newBuilder().setRename(rename.setName(NFD)).build());
+          edit.set(city, "phone", "1");
+          edit.set(district, "visits", 1);
+          edit.insert(edit.ensure(district, "orders"), "first", Map.of());
+        });
     syncWithoutRefusals(office);
+    Device offline = openDevice(admin);
+    offline.transact(
+        edit -> {
+          edit.insert(edit.ensure(district, "orders"), "queued", Map.of());
+          edit.add(district, "visits", 2);
+        });
     Device rep = openDevice(createCaller(NFC));
     rep.subscribe(topPath + "/" + NFC);
 
-    admin.commit(formatEnsure("~", NFC), formatInsert("~/" + NFC, "order", "{}"));
+    assertThat(admin.summarize(runNormalization("--dry-run"), "/outcome"))
+        .containsExactly("convertible", "convertible", "convertible");
+    assertThat(admin.summarize(runNormalization(), "/path", "/outcome"))
+        .containsExactly(
+            "~/west/" + NFD + " renamed",
+            "~/" + NFD + "/" + MIXED + " replaced",
+            "~/" + NFD + " replaced");
+    syncWithoutRefusals(offline);
+    admin.commit(formatEnsure("~", NFC), formatEnsure("~/" + NFC, MIXED_IN_NFC));
     syncWithoutRefusals(rep);
+    syncWithoutRefusals(office);
 
-    var order = rep.read(view -> view.findNode(topPath + "/" + NFC + "/order"));
-    assertThat(order).isNotNull();
+    assertThat(runNormalization()).isEmpty();
+    assertThat(listChildNames(office, "")).containsExactly(NFC, "east", "west");
+    assertThat(listChildNames(office, "/west")).containsExactly(NFC);
+    assertThat(listChildNames(rep, "/" + NFC)).containsExactly(MIXED_IN_NFC);
+    assertThat(listChildNames(rep, "/" + NFC + "/" + MIXED_IN_NFC + "/orders"))
+        .containsExactly("first", "queued");
+    JsonNode converted = admin.get("/v1/tree?node=~%s", encode("/" + NFC)).get("node");
+    assertThat(converted.at("/fields/phone").textValue()).isEqualTo("1");
+    assertThat(converted.at("/children/0/fields/visits").intValue()).isEqualTo(3);
   }
 
   @Test
-  void nfcGrantDoesNotOpenAStoredNfdSibling() {
+  void commandLeavesSiblingsWithOneNfcNameApart() {
     NodeId top = NodeId.parse(admin.getId("~"));
-    admin.commit(formatEnsure("~", NFC));
-    Device office = openDevice(admin);
-    Ensure.Builder ensure = Ensure.newBuilder().setParent(top.toBytes()).setName(NFD);
-    office.transact(edit -> edit.append(Operation.newBuilder().setEnsure(ensure).build()));
-    syncWithoutRefusals(office);
+    NodeId stored = ensureExactName(openDevice(admin), top, MIXED);
+    admin.commit(formatEnsure("~", MIXED_IN_NFC));
 
-    assertFails(
-        () -> createCaller(NFC).getId(NodeId.ofEnsured(top, NFD).toString()), "NOT_AUTHORIZED");
+    CommandResult result =
+        CommandResult.runCommand(
+            "normalize-names", topPath, "--cluster", ClusterTestBase.getSharedDirectory());
+
+    assertThat(result.exitCode()).isEqualTo(1);
+    assertThat(result.output()).contains("unconverted", "a sibling has the NFC name");
+    admin.commit(formatEnsure("~", MIXED_IN_NFC));
+    assertFails(() -> createCaller(MIXED_IN_NFC).getId(stored.toString()), "NOT_AUTHORIZED");
+  }
+
+  private JsonNode runNormalization(String... options) {
+    Object[] arguments =
+        Stream.concat(Stream.of("normalize-names", topPath), Stream.of(options)).toArray();
+    return Json.createObject().putArray("lines").addAll(runCommand(arguments));
+  }
+
+  private static NodeId ensureExactName(Device device, NodeId parent, String name) {
+    device.transact(edit -> edit.append(createEnsure(parent, name)));
+    syncWithoutRefusals(device);
+    return NodeId.ofEnsured(parent, name);
+  }
+
+  /** Returns the wire form that earlier releases queued. */
+  private static Operation createEnsure(NodeId parent, String name) {
+    return Operation.newBuilder()
+        .setEnsure(Ensure.newBuilder().setParent(parent.toBytes()).setName(name))
+        .build();
   }
 
   private ApiCaller createCaller(String territory) {

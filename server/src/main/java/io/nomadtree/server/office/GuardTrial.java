@@ -2,6 +2,7 @@ package io.nomadtree.server.office;
 
 import io.nomadtree.core.FieldRules;
 import io.nomadtree.core.NodeId;
+import io.nomadtree.core.NodeNames;
 import io.nomadtree.core.OperationNodes;
 import io.nomadtree.core.retry.Replayer.Failure;
 import io.nomadtree.protocol.Expect;
@@ -87,10 +88,17 @@ final class GuardTrial {
   }
 
   private @Nullable Failure checkName(NodeId parent, String name, @Nullable NodeId claimant) {
-    NodeId holder = name.isEmpty() ? null : tree.findChild(parent, name);
-    return holder == null || holder.equals(claimant)
-        ? null
-        : new Failure(GuardFailure.NAME_TAKEN, "node " + holder + " has the name \"" + name + '"');
+    for (String spelling : NodeNames.listConflictingNames(name)) {
+      NodeId holder = tree.findChild(parent, spelling);
+      if (holder != null && holder.equals(claimant) && spelling.equals(name)) {
+        return null;
+      }
+      if (holder != null && !holder.equals(claimant)) {
+        return new Failure(
+            GuardFailure.NAME_TAKEN, "node " + holder + " has the name \"" + spelling + '"');
+      }
+    }
+    return null;
   }
 
   private @Nullable Failure checkField(Operation operation, NodeId node) {

@@ -2,6 +2,7 @@ package io.nomadtree.server.validation;
 
 import io.nomadtree.core.Limits;
 import io.nomadtree.core.NodeId;
+import io.nomadtree.core.NodeNames;
 import io.nomadtree.core.Values;
 import io.nomadtree.core.codec.DecodedOperation;
 import io.nomadtree.core.codec.InsertedFields;
@@ -215,17 +216,24 @@ record PositionGuards(
 
   /** Throws if a child of {@code parent} has {@code name}, which {@code claimant} is to take. */
   private void requireFreeName(NodeId parent, String name, NodeId claimant) {
-    TreeFacts.Slot slot =
-        name.isEmpty() ? TreeFacts.Slot.UNUSED : tree.getSlot(parent, name, /* isTaking= */ true);
-    if (slot.isPresent() && !claimant.equals(slot.child())) {
-      NodeId holder = Objects.requireNonNull(slot.child());
-      // This waits for a holder that its shard has yet to create.
-      tree.getHeader(holder);
-      List<Fact> facts = new ArrayList<>(Fact.listPosition(holder));
-      facts.add(Fact.ofParent(claimant));
-      facts.add(Fact.ofName(claimant));
-      throw new FailedGuard(
-          GuardFailure.NAME_TAKEN, "name \"" + name + "\" is taken under node " + parent, facts);
+    for (String spelling : NodeNames.listConflictingNames(name)) {
+      TreeFacts.Slot slot = tree.getSlot(parent, spelling, /* isTaking= */ spelling.equals(name));
+      if (slot.isPresent() && !claimant.equals(slot.child())) {
+        NodeId holder = Objects.requireNonNull(slot.child());
+        // This waits for a holder that its shard has yet to create.
+        tree.getHeader(holder);
+        List<Fact> facts = new ArrayList<>(Fact.listPosition(holder));
+        facts.add(Fact.ofParent(claimant));
+        facts.add(Fact.ofName(claimant));
+        throw new FailedGuard(
+            GuardFailure.NAME_TAKEN,
+            "name \""
+                + name
+                + "\" is taken under node "
+                + parent
+                + NodeNames.describeOtherForm(name, spelling),
+            facts);
+      }
     }
   }
 
