@@ -81,3 +81,9 @@ move through its steps, so a new leader has nothing to recover, and a move ends 
 - `drain` accepted a dead node without replicas at any time. 4 of 6,000 seeds never settled; in the two that we
   examined, that node was the only destination of another drain. The check of the remaining nodes now covers it.
 - Readiness required every replica to vote, so a drain would have made all receiving nodes unready.
+
+## A new voter that counted as lost
+
+A leader promoted a learner whose match index had reached the commit index. But a rejoin can hear of a longer, uncommitted log, and the learner stays incomplete until it has that.
+One old disk then made two lost replicas of three, and the shard needed a restore (`RandomRebootsTest`, seed 22151). An ack now says whether its sender has caught up. It is sent only
+once the log is durable, so it also proves that this is saved. `RandomRebootsTest` accepts no waiting group any more, and passed seeds 22,000 to 24,999.

@@ -70,7 +70,8 @@ final class FollowerSupervisor {
     Set<Integer> currentNodeIds = new HashSet<>(Set.of(context.nodeId()));
     for (FollowerTracker follower : driver.getFollowers()) {
       superviseSnapshot(follower);
-      if (follower.getMatchIndex() >= recentCommitIndex
+      if (follower.isCaughtUp()
+          && follower.getMatchIndex() >= recentCommitIndex
           && follower.getMillisSinceResponse() < RESPONSIVE_MILLIS) {
         currentNodeIds.add(follower.getNodeId());
       }

@@ -63,6 +63,7 @@ final class FollowerTracker {
   private boolean isMessageDue;
   private boolean hasHeldRequest;
   private boolean needsSnapshot;
+  private boolean isCaughtUp;
   private boolean isWarmingUp;
   private int logLatencyMillis;
   private int lastLogLatencyMillis;
@@ -96,6 +97,11 @@ final class FollowerTracker {
   /** Returns whether the follower lacks entries that the log no longer holds. */
   boolean needsSnapshot() {
     return needsSnapshot;
+  }
+
+  /** Returns whether the follower has saved the end of its rejoin, by its last ack. */
+  boolean isCaughtUp() {
+    return isCaughtUp;
   }
 
   boolean isWarmingUp() {
@@ -282,6 +288,7 @@ final class FollowerTracker {
   void onAck(AppendAck ack) {
     recordResponse(ack.getFlowSequence());
     ackedQuerySequence = Math.max(ackedQuerySequence, ack.getQuerySequence());
+    isCaughtUp = ack.getIsCaughtUp();
     isWarmingUp = ack.getIsWarmingUp();
     logLatencyMillis = ack.getLogLatencyMillis();
     lastLogLatencyMillis = ack.getLastLogLatencyMillis();

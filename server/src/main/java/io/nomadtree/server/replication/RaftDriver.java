@@ -54,6 +54,7 @@ final class RaftDriver {
 
   private final ReplicaContext context;
   private final ReplicaLog log;
+  private final RejoinProtocol rejoin;
   private final RaftTimers timers;
   private final RaftStorage storage;
   private final RaftNodeImpl node;
@@ -81,6 +82,7 @@ final class RaftDriver {
       LogPosition appliedPosition) {
     this.context = context;
     this.log = log;
+    this.rejoin = rejoin;
     timers =
         new RaftTimers(context.environment(), scheduler, () -> getElections().abandonElection());
     storage = new RaftStorage(context, log, membership, this::getState);
@@ -387,6 +389,7 @@ final class RaftDriver {
       case AppendEntriesSuccessResponse _ -> {
         ReplicaMessage.Builder ack = MessageCodec.encode(message);
         ack.getAppendAckBuilder()
+            .setIsCaughtUp(rejoin.isCaughtUp() && !log.isIncomplete())
             .setIsWarmingUp(context.environment().isWarmingUp())
             .setLogLatencyMillis(log.getLatencyMeter().getLatencyMillis())
             .setLastLogLatencyMillis(log.getLatencyMeter().getLastLatencyMillis());

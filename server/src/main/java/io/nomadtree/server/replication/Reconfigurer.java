@@ -14,9 +14,9 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Moves a leader's group to the target nodes of its placement. A new node first follows as a
- * learner, which no log entry records. It becomes a voter once it keeps up, and only then is a
- * voter removed. A leader that has to go transfers its leadership first. Owned by the group's
- * scheduler.
+ * learner, which no log entry records. It becomes a voter once it has saved its catch-up and keeps
+ * up, and only then is a voter removed. A leader that has to go transfers its leadership first.
+ * Owned by the group's scheduler.
  */
 final class Reconfigurer {
   private static final Logger LOGGER = LoggerFactory.getLogger(Reconfigurer.class);

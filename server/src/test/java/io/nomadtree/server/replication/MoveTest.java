@@ -160,6 +160,26 @@ class MoveTest {
         .isFalse();
   }
 
+  @Test
+  void promotesALearnerOnlyAfterItHasCaughtUp() {
+    moveTo(1, 2, 3);
+    // Node 4 gets all committed entries, but its rejoin hears of a later one.
+    SimulatedNetwork network = simulation.getNetwork();
+    network.dropMessages((_, message) -> message.size() > 1000);
+    var _ = group.getReplica(1).append(1000);
+    group.moveTo(List.of(1, 2, 3, 4));
+    simulation.runFor(2 * MAP_DELAY_MILLIS);
+    assertThat(group.getReplica(4).getStatus().waitingFor()).startsWith("the log up to");
+
+    network.isolate(4);
+    network.dropMessages((_, _) -> false);
+    simulation.runFor(MAP_DELAY_MILLIS);
+
+    assertThat(group.getReplica(1).getEntryCount()).isEqualTo(1);
+    assertThat(group.getReplica(1).getStatus().configuration().getVoterNodeIdsList())
+        .containsExactly(1, 2, 3);
+  }
+
   private void moveTo(Integer... nodeIds) {
     group.moveTo(List.of(nodeIds));
     simulation.runUntil("the move to end", SimulatedCluster.TIMEOUT_MILLIS, group::hasConverged);

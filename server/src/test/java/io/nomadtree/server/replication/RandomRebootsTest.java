@@ -40,7 +40,6 @@ class RandomRebootsTest {
     private final MovingGroup group;
     private final SimulatedNode node;
     private final List<MemoryStorageEngine> copies = new ArrayList<>();
-    private boolean hasMoved;
 
     Scenario(long seed) {
       simulation = new Simulation(seed);
@@ -79,17 +78,7 @@ class RandomRebootsTest {
       while (!group.hasConverged() && simulation.getNowMillis() < deadlineMillis) {
         simulation.runFor(100);
       }
-      assertThat(group.hasConverged() || hasLostMajority())
-          .as("the group has reached %s", group.getTargets())
-          .isTrue();
-    }
-
-    /** A new voter counts as empty until it has caught up, so node 1 can be the second loss. */
-    private boolean hasLostMajority() {
-      return hasMoved
-          && group.getLiveReplicas().stream()
-              .anyMatch(
-                  replica -> replica.getStatus().waitingFor().startsWith("the data of nodes [1, "));
+      assertThat(group.hasConverged()).as("the group has reached %s", group.getTargets()).isTrue();
     }
 
     private void runPhase() {
@@ -100,7 +89,6 @@ class RandomRebootsTest {
           List<Integer> targets = new ArrayList<>(peerNodeIds.subList(0, replicaCount - 1));
           targets.add(random.nextInt(replicaCount), node.getNodeId());
           group.moveTo(targets);
-          hasMoved = true;
         }
         case 1 -> {
           SimulatedNode peer = simulation.getNode(peerNodeIds.getFirst());
