@@ -36,8 +36,7 @@ final class BufferCursor {
 
   void seek(byte[] newTarget) {
     target = newTarget;
-    enterChain(
-        staysWithinPrefix ? WriteBuffer.getPrefixChain(target) : WriteBuffer.getSection(target));
+    enterChain(staysWithinPrefix ? buffer.getPrefixChain(target) : WriteBuffer.getSection(target));
     IntPredicate isBefore = candidate -> arena.compareKey(candidate, newTarget) < 0;
     olderIndex = SortedChain.search(records.older(), 0, isBefore);
     newerIndex = SortedChain.search(records.newer(), 0, isBefore);

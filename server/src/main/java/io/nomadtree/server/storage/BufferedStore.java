@@ -46,7 +46,7 @@ final class BufferedStore implements KeyValueStore {
   BufferedStore(RocksStore files, WriteBufferBudget budget, KeyFilter.Pool filterPool) {
     this.files = files;
     this.budget = budget;
-    version = new Version(List.of(budget.createBuffer()), new CursorPool());
+    version = new Version(List.of(budget.createBuffer(null)), new CursorPool());
     try {
       boolean isComplete = files.isEmpty() || files.get(KeyFilter.RESERVED_PREFIX) != null;
       keyFilter =
@@ -152,6 +152,9 @@ final class BufferedStore implements KeyValueStore {
       keyFilter.addKeys(batch);
       buffer.write(batch);
       hasGrown = buffer.getByteCount() > previousBytes;
+      if (buffer.isOverfull()) {
+        budget.startFlush(this);
+      }
     }
     if (hasGrown) {
       budget.enforce();
@@ -217,7 +220,7 @@ final class BufferedStore implements KeyValueStore {
       if (getActiveBytes() > 0) {
         keyFilter.writeHashes();
         List<WriteBuffer> buffers = new ArrayList<>(version.buffers);
-        buffers.addFirst(budget.createBuffer());
+        buffers.addFirst(budget.createBuffer(version.getActiveBuffer()));
         version = new Version(List.copyOf(buffers), version.idleCursors);
       }
     }

@@ -20,7 +20,13 @@ import org.jspecify.annotations.Nullable;
 final class WriteBuffer {
   static final int SECTION_COUNT = 1 << Byte.SIZE;
 
-  private static final int SLOT_BITS = 17;
+  private static final int LARGE_SLOT_BITS = 17;
+
+  /** For a quiet store, of which a node can have hundreds. */
+  private static final int SMALL_SLOT_BITS = 11;
+
+  private static final int MAX_SMALL_RECORD_COUNT = 8 << SMALL_SLOT_BITS;
+
   private static final int SORT_BYTES_PER_RECORD = 2 * Long.BYTES + Integer.BYTES;
 
   /** A longer chain stays sorted between reads. */
@@ -32,7 +38,9 @@ final class WriteBuffer {
   private final AtomicInteger referenceCount = new AtomicInteger(1);
 
   /** The newest record of each section, followed by that of each hash slot. */
-  private final AtomicIntegerArray heads = new AtomicIntegerArray(SECTION_COUNT + (1 << SLOT_BITS));
+  private final AtomicIntegerArray heads;
+
+  private final int slotBits;
 
   private final Map<Integer, SortedChain> sortedChains = new ConcurrentHashMap<>();
   private final CompletableFuture<@Nullable Void> flushResult = new CompletableFuture<>();
@@ -46,7 +54,11 @@ final class WriteBuffer {
   private volatile int lastAddress = RecordArena.NONE;
   private volatile long byteCount;
 
-  WriteBuffer(SlabPool pool) {
+  /** The hash table is small unless the store's {@code previous} buffer had many records. */
+  WriteBuffer(SlabPool pool, @Nullable WriteBuffer previous) {
+    boolean isBusy = previous != null && previous.recordCount > MAX_SMALL_RECORD_COUNT;
+    slotBits = isBusy ? LARGE_SLOT_BITS : SMALL_SLOT_BITS;
+    heads = new AtomicIntegerArray(SECTION_COUNT + (1 << slotBits));
     arena = new RecordArena(pool);
   }
 
@@ -68,6 +80,11 @@ final class WriteBuffer {
   /** Returns the last record of the last complete batch. */
   int getLastAddress() {
     return lastAddress;
+  }
+
+  /** Returns whether a buffer with a large hash table should replace this one. For the writer. */
+  boolean isOverfull() {
+    return slotBits == SMALL_SLOT_BITS && recordCount > MAX_SMALL_RECORD_COUNT;
   }
 
   long getByteCount() {
@@ -161,12 +178,12 @@ final class WriteBuffer {
     return key.length == 0 ? 0 : key[0] & 0xff;
   }
 
-  static int getPrefixChain(byte[] key) {
+  int getPrefixChain(byte[] key) {
     byte[] padded =
         key.length < KeyValueStore.PREFIX_BYTES
             ? Arrays.copyOf(key, KeyValueStore.PREFIX_BYTES)
             : key;
     long prefix = Long.reverseBytes(BigEndian.getLong(padded, 1));
-    return SECTION_COUNT + Hashes.getSlot(31 * prefix + getSection(key), SLOT_BITS);
+    return SECTION_COUNT + Hashes.getSlot(31 * prefix + getSection(key), slotBits);
   }
 }

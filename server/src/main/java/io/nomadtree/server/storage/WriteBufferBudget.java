@@ -6,6 +6,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The heap that the write buffers of a node's stores share, and the threads that flush them.
@@ -40,8 +41,8 @@ final class WriteBufferBudget implements AutoCloseable {
             TimeUnit.SECONDS);
   }
 
-  WriteBuffer createBuffer() {
-    return new WriteBuffer(slabs);
+  WriteBuffer createBuffer(@Nullable WriteBuffer previous) {
+    return new WriteBuffer(slabs, previous);
   }
 
   void addStore(BufferedStore store) {
@@ -80,7 +81,7 @@ final class WriteBufferBudget implements AutoCloseable {
     }
   }
 
-  private void startFlush(BufferedStore store) {
+  void startFlush(BufferedStore store) {
     store.freezeBuffer();
     flushFrozenBuffers(store);
   }

@@ -1,5 +1,6 @@
 package io.nomadtree.server.tree;
 
+import java.util.Arrays;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -7,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A ring buffer of the latest change records of a replica, for live updates. It is addressed by the
  * tree's write batch number, which is the same on all replicas, so a reader continues on a new
- * leader. It allocates nothing after construction. Confined to the shard's scheduler.
+ * leader. It grows to its capacity as records arrive. Confined to the shard's scheduler.
  */
 public final class RecentChanges {
   private static final int CAPACITY = 1 << 14;
@@ -19,9 +20,9 @@ public final class RecentChanges {
     }
   }
 
-  private final long[] batchNumbers = new long[CAPACITY];
-  private final long[] placementKeys = new long[CAPACITY];
-  private final long[] timestamps = new long[CAPACITY];
+  private long[] batchNumbers = {};
+  private long[] placementKeys = {};
+  private long[] timestamps = {};
   private long recordCount;
   private long lastBatchNumber;
 
@@ -35,6 +36,12 @@ public final class RecentChanges {
 
   void addChange(long batchNumber, long placementKey, long timestamp) {
     int index = (int) (recordCount++ % CAPACITY);
+    if (index == timestamps.length) {
+      int length = Math.max(1, 2 * index);
+      batchNumbers = Arrays.copyOf(batchNumbers, length);
+      placementKeys = Arrays.copyOf(placementKeys, length);
+      timestamps = Arrays.copyOf(timestamps, length);
+    }
     evictedBatchNumber = Math.max(evictedBatchNumber, batchNumbers[index]);
     batchNumbers[index] = batchNumber;
     placementKeys[index] = placementKey;
