@@ -1,6 +1,5 @@
 package io.nomadtree.server.api;
 
-import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.protocol.ErrorCode;
@@ -8,7 +7,11 @@ import io.nomadtree.server.auth.Principal;
 import io.nomadtree.server.metrics.NodeMetrics;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
@@ -50,11 +53,7 @@ final class Admission {
   private final AtomicLong totalDownloadBytes = new AtomicLong();
   private final AtomicLong totalReplyBytes = new AtomicLong();
   private final ReplyBuffers replyBuffers;
-  private final Cache<String, SubjectQuota> quotasBySubject =
-      Caffeine.newBuilder()
-          .expireAfterAccess(Duration.ofMinutes(10))
-          .executor(Runnable::run)
-          .build();
+  private final Map<String, SubjectQuota> quotasBySubject = new HashMap<>();
 
   /**
    * A slow reader looks like a stalled one, but only the slow one returns. It then keeps its
@@ -119,11 +118,25 @@ final class Admission {
       return new Ticket(null);
     }
     long nowMillis = monotonicMillis.getAsLong();
-    SubjectQuota quota =
-        quotasBySubject.get(
-            principal.subject(), subject -> new SubjectQuota(subject, limits, nowMillis));
-    quota.beginRequest(nowMillis);
-    return new Ticket(quota);
+    synchronized (quotasBySubject) {
+      return new Ticket(
+          quotasBySubject
+              .computeIfAbsent(
+                  principal.subject(), subject -> new SubjectQuota(subject, limits, nowMillis))
+              .admitRequest(nowMillis));
+    }
+  }
+
+  /** Applies what changes with time. Call it several times a second. */
+  void applyTimeouts() {
+    workQueue.expirePermits();
+    long nowMillis = monotonicMillis.getAsLong();
+    List<SubjectQuota> quotas;
+    synchronized (quotasBySubject) {
+      quotasBySubject.values().removeIf(quota -> quota.isIdle(nowMillis));
+      quotas = List.copyOf(quotasBySubject.values());
+    }
+    quotas.forEach(quota -> quota.startWaitingRequests(nowMillis));
   }
 
   ApiLimits getLimits() {
@@ -161,7 +174,8 @@ final class Admission {
 
   /** The resources of one request. The request's stages use it one after the other. */
   final class Ticket {
-    private final @Nullable SubjectQuota quota;
+    private final SubjectQuota.@Nullable Request quota;
+    private long costBytes;
     private long reservedBytes;
     private long downloadBytes;
     private long replyBytes;
@@ -170,8 +184,13 @@ final class Admission {
     private long queuedBytes;
     private ReplyBuffers.@Nullable Reader reader;
 
-    private Ticket(@Nullable SubjectQuota quota) {
+    private Ticket(SubjectQuota.@Nullable Request quota) {
       this.quota = quota;
+    }
+
+    /** Completes, on any thread, when the subject's quota lets the request read its body. */
+    CompletableFuture<Void> getStart() {
+      return quota == null ? CompletableFuture.completedFuture(null) : quota.getStart();
     }
 
     /**
@@ -201,6 +220,7 @@ final class Admission {
     /** Accounts for {@code byteCount} more bytes of heap, which the caller then allocates. */
     void reserveMemory(long byteCount) {
       reservedBytes += byteCount;
+      costBytes += byteCount;
       long capacityBytes = getCapacityBytes();
       if (reservedBytes > LARGE_REQUEST_BYTES) {
         capacityBytes -= capacityBytes / 8;
@@ -267,6 +287,7 @@ final class Admission {
      * stalled readers. Some memory remains for the requests of further downloads.
      */
     boolean tryReserveBuffer(long byteCount, int maxUncountedBytes) {
+      costBytes += byteCount;
       long addedBytes =
           (byteCount <= maxUncountedBytes ? 0 : Math.min(byteCount, getCapacityBytes() / 4))
               - bufferBytes;
@@ -295,6 +316,7 @@ final class Admission {
       totalReservedBytes.addAndGet(-reservedBytes);
       reservedBytes = 0;
       isStream = true;
+      endWork();
       int maxStreamCount = connectionLimit - connectionLimit / 4;
       if (streamCount.incrementAndGet() > maxStreamCount) {
         throw new NomadtreeException(
@@ -314,8 +336,15 @@ final class Admission {
       totalDownloadBytes.addAndGet(-downloadBytes);
       totalReplyBytes.addAndGet(-replyBytes);
       totalQueuedBytes.addAndGet(-queuedBytes);
+      endWork();
       if (quota != null) {
-        quota.endRequest();
+        quota.release();
+      }
+    }
+
+    private void endWork() {
+      if (quota != null) {
+        quota.endWork(costBytes, monotonicMillis.getAsLong());
       }
     }
   }

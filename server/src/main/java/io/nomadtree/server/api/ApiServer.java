@@ -84,7 +84,7 @@ public final class ApiServer implements AutoCloseable {
     Admission admission =
         new Admission(limits, () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()));
     admission.exportGauges(metrics);
-    vertx.setPeriodic(PERMIT_EXPIRY_INTERVAL_MILLIS, _ -> admission.getWorkQueue().expirePermits());
+    vertx.setPeriodic(PERMIT_EXPIRY_INTERVAL_MILLIS, _ -> admission.applyTimeouts());
     DescriptorBudget descriptors = DescriptorBudget.createForProcess(limits.maxConnections());
     Runnable limitUpdate =
         () -> {

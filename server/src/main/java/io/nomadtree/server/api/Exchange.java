@@ -270,8 +270,8 @@ final class Exchange {
     ticket = admitted;
     resources.connections.beginRequest(request.connection());
     RequestDecoder decoder = decoderSupplier.get();
-    return bodyReader
-        .readBody(admitted::reserveMemory)
+    return continueOnEventLoop(admitted.getStart())
+        .thenCompose(_ -> bodyReader.readBody(admitted::reserveMemory))
         .thenApply(body -> new Upload(principal, admitted, decoder, body));
   }
 

@@ -90,6 +90,54 @@ class AdmissionTest {
   }
 
   @Test
+  void runsTheExpensiveRequestsOfOneSubjectOneAtATime() {
+    Admission defaults = new Admission(ApiLimits.createDefault(), () -> nowMillis);
+    List<Ticket> flood = IntStream.range(0, 48).mapToObj(_ -> defaults.admitRequest(REP)).toList();
+    assertThat(countStarted(flood)).isEqualTo(4);
+
+    for (int index = 0; index < 47; index++) {
+      flood.get(index).reserveMemory(100 << 20);
+      flood.get(index).release();
+      assertThat(countStarted(flood)).isEqualTo(Math.max(4, index + 2));
+      assertThat(defaults.admitRequest(ADMINISTRATOR).getStart()).isDone();
+    }
+    assertThat(defaults.admitRequest(OTHER).getStart()).isDone();
+  }
+
+  @Test
+  void runsTheCheapRequestsOfOneSubjectConcurrently() {
+    Admission defaults = new Admission(ApiLimits.createDefault(), () -> nowMillis);
+    List<Ticket> burst = IntStream.range(0, 48).mapToObj(_ -> defaults.admitRequest(REP)).toList();
+
+    for (Ticket ticket : burst.subList(0, 5)) {
+      ticket.reserveMemory(10_000);
+      ticket.release();
+    }
+
+    assertThat(countStarted(burst)).isGreaterThan(16);
+  }
+
+  @Test
+  void startsARequestBesideALongPollOnceTheDebtIsRepaid() {
+    Admission defaults = new Admission(ApiLimits.createDefault(), () -> nowMillis);
+    Ticket expensive = defaults.admitRequest(REP);
+    expensive.reserveMemory(400 << 20);
+    expensive.release();
+    assertThat(defaults.admitRequest(REP).getStart()).isDone();
+    Ticket waiting = defaults.admitRequest(REP);
+    assertThat(waiting.getStart()).isNotDone();
+
+    nowMillis += 2250;
+    defaults.applyTimeouts();
+
+    assertThat(waiting.getStart()).isDone();
+  }
+
+  private static long countStarted(List<Ticket> tickets) {
+    return tickets.stream().filter(ticket -> ticket.getStart().isDone()).count();
+  }
+
+  @Test
   void limitsStreamsToThreeQuartersOfConnections() {
     Admission limited = new Admission(new ApiLimits(0, 0, 0, 0, 0, 0, 0, 4), () -> nowMillis);
     List<Ticket> streams = List.of(1, 2, 3).stream().map(_ -> limited.admitRequest(REP)).toList();
