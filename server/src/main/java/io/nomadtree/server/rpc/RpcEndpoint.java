@@ -8,6 +8,7 @@ import io.nomadtree.server.proto.LeaderHint;
 import io.nomadtree.server.proto.RpcMessage;
 import io.nomadtree.server.proto.ShardRequest;
 import io.nomadtree.server.proto.ShardResponse;
+import io.nomadtree.server.runtime.Scheduler;
 import io.nomadtree.server.runtime.Transport;
 import io.nomadtree.server.storage.Messages;
 import java.util.List;
@@ -15,6 +16,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 
 /**
  * Carries {@link RpcMessage}s between nodes, and answers the requests for this node's replicas. A
@@ -36,11 +38,14 @@ final class RpcEndpoint {
   private final int nodeId;
   private final Transport transport;
   private final Executor pool;
+  private final Scheduler scheduler;
   private final Map<Integer, LocalReplica> replicas = new ConcurrentHashMap<>();
   private final Set<CallKey> runningCalls = ConcurrentHashMap.newKeySet();
   private final Listener listener;
 
-  RpcEndpoint(int nodeId, Transport transport, Executor pool, Listener listener) {
+  RpcEndpoint(
+      int nodeId, Transport transport, Executor pool, Scheduler scheduler, Listener listener) {
+    this.scheduler = scheduler;
     this.nodeId = nodeId;
     this.transport = transport;
     this.pool = pool;
@@ -83,8 +88,26 @@ final class RpcEndpoint {
           message.toBuilder().setError(createSizeError("request").toDetail()).build());
       return;
     }
+    send(targetNodeId, selectChannel(request), message);
+  }
+
+  /** Sends {@code requests}, which are of one kind, in one message unless that would be large. */
+  void sendBatch(int targetNodeId, List<RpcMessage> requests) {
+    if (targetNodeId == nodeId
+        || requests.size() == 1
+        || requests.stream().anyMatch(ReplyBatch::isLarge)) {
+      requests.forEach(request -> send(targetNodeId, request));
+    } else {
+      send(
+          targetNodeId,
+          selectChannel(requests.getFirst().getRequest()),
+          ReplyBatch.combine(requests));
+    }
+  }
+
+  private static Transport.Channel selectChannel(ShardRequest request) {
     boolean isBulk = request.hasScan() || request.hasReadPage() || request.hasFind();
-    send(targetNodeId, isBulk ? Transport.Channel.BULK : Transport.Channel.COMMIT, message);
+    return isBulk ? Transport.Channel.BULK : Transport.Channel.COMMIT;
   }
 
   private void send(int targetNodeId, Transport.Channel channel, RpcMessage message) {
@@ -123,6 +146,20 @@ final class RpcEndpoint {
   }
 
   private void receive(int senderNodeId, Transport.Channel channel, RpcMessage message) {
+    Consumer<RpcMessage> sender = reply -> send(senderNodeId, channel, reply);
+    if (!message.hasBatch()) {
+      receive(senderNodeId, message, sender);
+      return;
+    }
+    List<RpcMessage> parts = message.getBatch().getMessagesList();
+    Consumer<RpcMessage> replySink =
+        parts.getFirst().hasRequest()
+            ? new ReplyBatch(parts.size(), scheduler, sender)::addReply
+            : sender;
+    parts.forEach(part -> receive(senderNodeId, part, replySink));
+  }
+
+  private void receive(int senderNodeId, RpcMessage message, Consumer<RpcMessage> replySink) {
     if (!message.hasRequest() && !message.hasFindLeader()) {
       listener.onReply(senderNodeId, message);
       return;
@@ -132,7 +169,7 @@ final class RpcEndpoint {
         RpcMessage.newBuilder().setCallId(message.getCallId()).setShardId(message.getShardId());
     if (replica == null || message.hasFindLeader()) {
       LeaderHint hint = replica == null ? LeaderHint.getDefaultInstance() : replica.getLeaderHint();
-      send(senderNodeId, channel, reply.setLeaderHint(hint).build());
+      replySink.accept(reply.setLeaderHint(hint).build());
       return;
     }
     // The router resends a slow call. Running it again would add load when there is too much.
@@ -146,14 +183,14 @@ final class RpcEndpoint {
             .thenApply(RpcEndpoint::checkSize)
             .whenComplete((_, _) -> runningCalls.remove(key)),
         Runnable::run,
-        response -> send(senderNodeId, channel, reply.setResponse(response).build()),
+        response -> replySink.accept(reply.setResponse(response).build()),
         error -> {
           if (error instanceof NotLeaderException) {
             reply.setLeaderHint(replica.getLeaderHint());
           } else {
             reply.setError(error.toDetail());
           }
-          send(senderNodeId, channel, reply.build());
+          replySink.accept(reply.build());
         });
   }
 }

@@ -45,7 +45,9 @@ final class LateCallTest implements LocalReplica, RpcEndpoint.Listener {
     simulation
         .addNode(
             process -> {
-              stalledLink = new RpcEndpoint(2, process, Runnable::run, this);
+              stalledLink =
+                  new RpcEndpoint(
+                      2, process, Runnable::run, process.createScheduler("endpoint"), this);
               stalledLink.start();
             })
         .start();

@@ -10,8 +10,12 @@ import java.util.List;
 
 /** Records the messages between nodes, while a test asks for it. */
 final class TrafficRecorder {
-  /** {@code rpc} is the default instance on the channels that carry no calls. */
-  record Message(int senderNodeId, Transport.Channel channel, RpcMessage rpc) {}
+  /**
+   * @param rpc the default instance on the channels that carry no calls
+   * @param sharesMessage whether it is a later part of a batch, and so no message of its own
+   */
+  record Message(
+      int senderNodeId, Transport.Channel channel, RpcMessage rpc, boolean sharesMessage) {}
 
   private List<Message> messages;
 
@@ -33,7 +37,10 @@ final class TrafficRecorder {
               channel == Channel.COMMIT || channel == Channel.BULK
                   ? Messages.parse(RpcMessage.parser(), message)
                   : RpcMessage.getDefaultInstance();
-          messages.add(new Message(nodeId, channel, rpc));
+          List<RpcMessage> parts = rpc.hasBatch() ? rpc.getBatch().getMessagesList() : List.of(rpc);
+          for (int index = 0; index < parts.size(); index++) {
+            messages.add(new Message(nodeId, channel, parts.get(index), index > 0));
+          }
         }
         transport.send(targetNodeId, channel, message);
       }
