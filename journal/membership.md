@@ -87,3 +87,16 @@ move through its steps, so a new leader has nothing to recover, and a move ends 
 A leader promoted a learner whose match index had reached the commit index. But a rejoin can hear of a longer, uncommitted log, and the learner stays incomplete until it has that.
 One old disk then made two lost replicas of three, and the shard needed a restore (`RandomRebootsTest`, seed 22151). An ack now says whether its sender has caught up. It is sent only
 once the log is durable, so it also proves that this is saved. `RandomRebootsTest` accepts no waiting group any more, and passed seeds 22,000 to 24,999.
+
+## Five replicas for shared shards
+
+Two failed nodes in the copyset of the root or the price list stalled 65 to 100% of the syncs of twelve nodes.
+
+| Which shards get five replicas | Judgment |
+|---|---|
+| Those that an operator names | An unsafe default |
+| Those with a partition that many syncs scan | It works at any depth, but the replicas would move during the first storm, and caches hide the scans |
+| **Those with the root and its children, up to 16 (chosen)** | Known after the import. A list deeper in the tree is missed |
+
+A shared shard is outside the copysets' statistics and the replica counts, as the metadata group is. Otherwise its replicas would connect the sets, and the balancing would dissolve them.
+Three replicas in the home set and two elsewhere would need one move less, but would not survive the loss of that set. The cost of the second follower for a commit was not measured.

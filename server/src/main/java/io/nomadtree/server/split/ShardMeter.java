@@ -1,5 +1,6 @@
 package io.nomadtree.server.split;
 
+import io.nomadtree.core.NodeId;
 import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.ReplicaStatus;
@@ -8,16 +9,25 @@ import io.nomadtree.server.proto.PlanSplitResponse;
 import io.nomadtree.server.rpc.KeyRange;
 import io.nomadtree.server.shard.Leadership;
 import io.nomadtree.server.storage.KeyValueStore;
+import io.nomadtree.server.tree.Edge;
+import io.nomadtree.server.tree.EdgeReader;
+import io.nomadtree.server.tree.NodeHistory;
+import io.nomadtree.server.tree.TreeReader;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.Iterator;
+import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
 /**
- * Measures a leader's stored bytes and uploads, and finds the key that halves either. Confined to
- * the shard's scheduler, except for {@link #describe}.
+ * Measures a leader's stored bytes and uploads, and finds the key that halves either. The root's
+ * leader also lists the top-level partitions. Confined to the shard's scheduler, except for {@link
+ * #describe}.
  */
 public final class ShardMeter {
   private static final long SIZE_INTERVAL_MILLIS = 2000;
@@ -33,6 +43,9 @@ public final class ShardMeter {
   /** Keys that differ only in these bits are {@code near} each other. */
   private static final long NEAR_MASK = 0xffff_ffffL;
 
+  /** More children of the root are not directories and lists that the whole fleet needs. */
+  private static final int MAX_TOP_LEVEL_NODE_COUNT = 16;
+
   private final Leadership leadership;
   private final long[] homeKeys = new long[SAMPLE_COUNT];
   private KeyRange range;
@@ -42,6 +55,7 @@ public final class ShardMeter {
   private long nextSizeMillis = Long.MIN_VALUE;
   private volatile int uploadsPerSecond;
   private volatile long storedBytes;
+  private volatile List<Long> topLevelKeys = List.of();
 
   public ShardMeter(Leadership leadership) {
     this.leadership = leadership;
@@ -54,7 +68,10 @@ public final class ShardMeter {
   }
 
   public void describe(ReplicaStatus.Builder status) {
-    status.setStoredBytes(storedBytes).setUploadsPerSecond(uploadsPerSecond);
+    status
+        .setStoredBytes(storedBytes)
+        .setUploadsPerSecond(uploadsPerSecond)
+        .addAllTopLevelKeys(topLevelKeys);
   }
 
   /** Renews the figures that are due. */
@@ -79,11 +96,29 @@ public final class ShardMeter {
       KeyRange measured = range;
       var _ =
           CompletableFuture.runAsync(
-              () ->
-                  storedBytes =
-                      estimateBytes(measured)
-                          + leadership.getState().getStore().estimateUnflushedBytes(),
+              () -> {
+                storedBytes =
+                    estimateBytes(measured)
+                        + leadership.getState().getStore().estimateUnflushedBytes();
+                if (measured.contains(NodeId.ROOT.placementKey())) {
+                  topLevelKeys = readTopLevelKeys();
+                }
+              },
               leadership.getEnvironment().getBulkPool());
+    }
+  }
+
+  private List<Long> readTopLevelKeys() {
+    Set<Long> keys = new TreeSet<>(List.of(NodeId.ROOT.placementKey()));
+    try (TreeReader reader = leadership.getState().getTree().openReader()) {
+      Iterator<Edge> edges =
+          reader
+              .getEdges()
+              .iterate(NodeId.ROOT, NodeHistory.LATEST, NodeHistory.LATEST, EdgeReader.START);
+      for (int count = 0; count < MAX_TOP_LEVEL_NODE_COUNT && edges.hasNext(); count++) {
+        keys.add(edges.next().child().placementKey());
+      }
+      return edges.hasNext() ? List.of(NodeId.ROOT.placementKey()) : List.copyOf(keys);
     }
   }
 

@@ -150,6 +150,7 @@ final class Controller {
             reports.put(nodeId, received.report);
           }
         });
+    SharedShards.markShards(next, reports.values());
     new PlacementPlanner(
             next,
             reports.keySet(),

@@ -54,7 +54,7 @@ public final class Copysets {
                 .toList());
     Map<List<Integer>, Integer> shardCountsByTargets = new LinkedHashMap<>();
     Map<Set<Integer>, Integer> shardCountsByPair = new HashMap<>();
-    for (ClusterShard shard : ClusterMaps.listDataShards(map)) {
+    for (ClusterShard shard : listOrdinaryShards(map)) {
       List<Integer> targets = shard.getTargetNodeIdsList().stream().sorted().toList();
       shardCountsByTargets.merge(targets, 1, Integer::sum);
       for (int i = 0; i < targets.size(); i++) {
@@ -85,7 +85,7 @@ public final class Copysets {
   /** Returns a label for each node ID. Nodes have the same one if shared shards connect them. */
   static int[] labelConnectedNodes(ClusterMapOrBuilder map) {
     int[] labels = IntStream.rangeClosed(0, map.getNodesCount()).toArray();
-    for (ClusterShard shard : ClusterMaps.listDataShards(map)) {
+    for (ClusterShard shard : listOrdinaryShards(map)) {
       int label = labels[shard.getTargetNodeIds(0)];
       for (int nodeId : shard.getTargetNodeIdsList()) {
         int replaced = labels[nodeId];
@@ -95,6 +95,10 @@ public final class Copysets {
       }
     }
     return labels;
+  }
+
+  private static List<ClusterShard> listOrdinaryShards(ClusterMapOrBuilder map) {
+    return map.getShardsList().stream().filter(SharedShards::isOrdinary).toList();
   }
 
   private static NavigableMap<Integer, String> listZones(List<ClusterNode> nodes) {

@@ -17,10 +17,10 @@ import java.util.function.IntPredicate;
 
 /**
  * Chooses the target nodes of shards, in one pass over a map. In the order of priority, it replaces
- * replicas on dead and draining nodes, reaches the replica count, spreads each shard over zones,
- * evens out the replicas of nodes, by {@link Copysets} where it can, and evens out their leaders.
- * Every move lowers one of these measures without raising an earlier one, so a cluster that does
- * not change comes to rest.
+ * replicas on dead and draining nodes, reaches the replica count, spreads each shard over zones and
+ * each of the {@link SharedShards} over copysets, evens out the replicas of nodes, by {@link
+ * Copysets} where it can, and evens out their leaders. Every move lowers one of these measures
+ * without raising an earlier one, so a cluster that does not change comes to rest.
  */
 final class PlacementPlanner {
   /** How many snapshots one node receives at a time. */
@@ -35,8 +35,10 @@ final class PlacementPlanner {
   /** The nodes that can get a replica. */
   private final List<Integer> usableNodeIds;
 
-  /** By node ID. Replicas count where they are going, and those of the metadata group do not. */
+  /** By node ID. Replicas count where they are going, and only those of ordinary shards. */
   private final int[] replicaCounts;
+
+  private final int[] sharedReplicaCounts;
 
   private final int[] incomingMoveCounts;
   private final int[] copysetLabels;
@@ -53,6 +55,7 @@ final class PlacementPlanner {
             .filter(responsiveNodeIds::contains)
             .toList();
     replicaCounts = new int[map.getNodesCount() + 1];
+    sharedReplicaCounts = new int[map.getNodesCount() + 1];
     copysetLabels = Copysets.labelConnectedNodes(map);
     incomingMoveCounts = new int[map.getNodesCount() + 1];
     map.getShardsBuilderList().forEach(shard -> count(shard, 1));
@@ -72,6 +75,7 @@ final class PlacementPlanner {
     shards.forEach(this::adjustReplicaCount);
     if (map.getSettings().getBalances()) {
       shards.forEach(this::spreadOverZones);
+      shards.forEach(this::spreadOverCopysets);
       balanceReplicas(shards, fillCopysets(shards));
       if (evensLeaderCounts && ClusterMaps.isSettled(map.build())) {
         new LeaderBalancer(map, usableNodeIds).balance();
@@ -89,14 +93,16 @@ final class PlacementPlanner {
 
   private void adjustReplicaCount(ClusterShard.Builder shard) {
     List<Integer> targets = new ArrayList<>(shard.getTargetNodeIdsList());
-    if (targets.size() < map.getSettings().getReplicaCount()) {
+    int replicaCount = SharedShards.getReplicaCount(map, shard);
+    if (targets.size() < replicaCount) {
       findDestination(shard, 0).ifPresent(targets::add);
-    } else if (targets.size() > map.getSettings().getReplicaCount()) {
+    } else if (targets.size() > replicaCount) {
       int surplus =
           Collections.max(
               targets,
               Comparator.comparing((Integer nodeId) -> !usableNodeIds.contains(nodeId))
                   .thenComparingLong(nodeId -> countInZone(shard, nodeId, nodeId))
+                  .thenComparingLong(nodeId -> -countInCopyset(shard, nodeId, nodeId))
                   .thenComparingInt(nodeId -> replicaCounts[nodeId]));
       targets.removeIf(nodeId -> nodeId == surplus);
     }
@@ -120,6 +126,30 @@ final class PlacementPlanner {
                       && countInZone(shard, destination, source)
                           < countInZone(shard, source, source))
           .ifPresent(destination -> move(shard, source, destination));
+    }
+  }
+
+  private void spreadOverCopysets(ClusterShard.Builder shard) {
+    if (!shard.getIsShared() || !canRebalance(shard)) {
+      return;
+    }
+    // The preferred leader is the last choice.
+    for (int source : List.copyOf(shard.getTargetNodeIdsList()).reversed()) {
+      if (countInCopyset(shard, source, source) >= SharedShards.MAX_REPLICAS_PER_COPYSET) {
+        Optional<Integer> destination =
+            findDestination(shard, source)
+                .filter(
+                    nodeId ->
+                        !isWarmingUp.test(nodeId)
+                            && countInZone(shard, nodeId, source)
+                                <= countInZone(shard, source, source)
+                            && countInCopyset(shard, nodeId, source)
+                                < SharedShards.MAX_REPLICAS_PER_COPYSET);
+        if (destination.isPresent()) {
+          move(shard, source, destination.get());
+          return;
+        }
+      }
     }
   }
 
@@ -149,7 +179,7 @@ final class PlacementPlanner {
     return shards.stream()
         .filter(
             shard ->
-                shard.getId() != ClusterMaps.METADATA_GROUP_ID
+                SharedShards.isOrdinary(shard)
                     && shard.getTargetNodeIdsCount() == copyset.size()
                     && computeSurplus(shard, copyset) >= 2
                     && canRebalance(shard)
@@ -178,7 +208,7 @@ final class PlacementPlanner {
   }
 
   private double computeMeanCount() {
-    return (map.getShardsCount() - 1.0)
+    return (double) map.getShardsOrBuilderList().stream().filter(SharedShards::isOrdinary).count()
         * map.getSettings().getReplicaCount()
         / usableNodeIds.size();
   }
@@ -240,7 +270,7 @@ final class PlacementPlanner {
     int bestSource = 0;
     int bestRank = 2 * (replicaCounts[destination] + 2) - 1;
     for (ClusterShard.Builder shard : shards) {
-      if (shard.getId() == ClusterMaps.METADATA_GROUP_ID
+      if (!SharedShards.isOrdinary(shard)
           || shard.getTargetNodeIdsList().contains(destination)
           || (mixesCopysets(shard, destination)
               && (unevenLabels.contains(copysetLabels[destination])
@@ -272,8 +302,14 @@ final class PlacementPlanner {
         .min(
             Comparator.comparingLong((Integer nodeId) -> countInZone(shard, nodeId, source))
                 .thenComparing(nodeId -> !shard.getVoterNodeIdsList().contains(nodeId))
-                .thenComparing(nodeId -> mixesCopysets(shard, nodeId))
+                .thenComparing(
+                    nodeId ->
+                        shard.getIsShared()
+                            ? countInCopyset(shard, nodeId, source)
+                                >= SharedShards.MAX_REPLICAS_PER_COPYSET
+                            : mixesCopysets(shard, nodeId))
                 .thenComparing(nodeId -> !canReceive(nodeId))
+                .thenComparingInt(nodeId -> shard.getIsShared() ? sharedReplicaCounts[nodeId] : 0)
                 .thenComparingInt(nodeId -> replicaCounts[nodeId]))
         .filter(nodeId -> canReceive(nodeId) || shard.getVoterNodeIdsList().contains(nodeId));
   }
@@ -289,6 +325,17 @@ final class PlacementPlanner {
                     target != ignoredNodeId
                         && ClusterMaps.getNode(map, target).getZone().equals(zone))
             .count();
+  }
+
+  /** As {@link #countInZone}, for the copyset of {@code nodeId}. */
+  private long countInCopyset(ClusterShard.Builder shard, int nodeId, int ignoredNodeId) {
+    return shard.getTargetNodeIdsList().stream()
+        .filter(
+            target ->
+                target != ignoredNodeId
+                    && copysetLabels[nodeId] != 0
+                    && copysetLabels[target] == copysetLabels[nodeId])
+        .count();
   }
 
   /**
@@ -343,10 +390,11 @@ final class PlacementPlanner {
     if (shard.getId() == ClusterMaps.METADATA_GROUP_ID) {
       return;
     }
+    int[] counts = shard.getIsShared() ? sharedReplicaCounts : replicaCounts;
     // A shard without a majority cannot move, and must not keep others from moving.
     boolean canMove = hasResponsiveMajority(shard);
     for (int nodeId : shard.getTargetNodeIdsList()) {
-      replicaCounts[nodeId] += increment;
+      counts[nodeId] += increment;
       if (canMove && !shard.getVoterNodeIdsList().contains(nodeId)) {
         incomingMoveCounts[nodeId] += increment;
       }

@@ -188,6 +188,61 @@ class PlacementPlannerTest {
     assertThat(moveCount).isZero();
   }
 
+  @ParameterizedTest
+  @CsvSource({"9, 36, 0", "9, 36, 3", "12, 48, 0", "12, 48, 3", "48, 192, 3"})
+  void spreadsSharedShardsOverCopysetsAndKeepsTheOthersInTheirs(
+      int nodeCount, int shardCount, int zoneCount) {
+    foundInCopysets(nodeCount, shardCount, id -> zoneCount == 0 ? "" : "zone-" + id % zoneCount);
+    List<List<Integer>> copysets = Copysets.divideNodes(map.getNodesList(), 3);
+
+    markShared(1, 5, 6);
+    runToRest();
+
+    assertThat(map.getShardsList())
+        .filteredOn(ClusterShard::getIsShared)
+        .extracting(ClusterShard::getId)
+        .containsExactly(0, 1, 5, 6);
+    for (ClusterShard shard : map.getShardsList()) {
+      List<Integer> voters = shard.getVoterNodeIdsList();
+      if (shard.getIsShared()) {
+        assertThat(voters).hasSize(5);
+        assertThat(copysets).allMatch(set -> set.stream().filter(voters::contains).count() <= 2);
+        for (int voter : voters) {
+          assertThat(voters.stream().filter(id -> zoneCount > 0 && id % 3 == voter % 3))
+              .hasSizeLessThanOrEqualTo(2);
+        }
+      } else {
+        assertThat(copysets).anyMatch(set -> Set.copyOf(set).equals(Set.copyOf(voters)));
+      }
+    }
+  }
+
+  @Test
+  void keepsFiveReplicasAfterAFailureAndReturnsToThreeAfterADrain() {
+    foundInCopysets(9, 18, _ -> "");
+    markShared(1);
+    runToRest();
+    int nodeId = map.getShards(1).getVoterNodeIds(1);
+
+    silentNodeIds.add(nodeId);
+    MapEdits.markDead(map.getNodesBuilder(nodeId - 1));
+    markShared(1);
+    runToRest();
+    assertThat(map.getShards(1).getVoterNodeIdsList()).hasSize(5).doesNotContain(nodeId);
+
+    map.getNodesBuilder(nodeId - 1).setState(ClusterNode.State.DRAINING);
+    markShared(1);
+    runToRest();
+    assertThat(map.getShardsList()).allMatch(shard -> shard.getVoterNodeIdsCount() == 3);
+  }
+
+  private void markShared(int... shardIds) {
+    NodeReport.Builder report = NodeReport.newBuilder();
+    ReplicaStatus.Builder status = report.addLeadersBuilder().getStatusBuilder();
+    IntStream.of(shardIds).forEach(id -> status.addTopLevelKeys(map.getShards(id).getFirstKey()));
+    SharedShards.markShards(map, List.of(report.build()));
+  }
+
   private void found(int nodeCount, int shardCount, IntFunction<String> getZone) {
     List<ClusterNode> nodes =
         IntStream.rangeClosed(1, nodeCount).mapToObj(id -> createNode(id, getZone)).toList();
