@@ -32,7 +32,7 @@ build_tools() {
     cp -p "$1/build.stamp" "$stamp_file"
   fi
   mkdir "$1/jars"
-  cp "$root_directory"/{protocol,core,client,server,admin,bench}/target/nomadtree-*[0-9].jar "$1/jars"
+  cp "$root_directory"/{protocol,core,client,server,admin,simulator,bench}/target/nomadtree-*[0-9].jar "$1/jars"
   BENCH_CLASS_PATH=$(printf '%s:' "$1"/jars/*.jar)$(<"$root_directory/bench/target/dependencies.classpath")
   export BENCH_CLASS_PATH
 }
@@ -73,4 +73,12 @@ run_java() {
   taskset -c "$1" "$java_home/bin/java" -XX:+UseParallelGC -Xmn1g -XX:InitialRAMPercentage=25 -XX:MaxRAMPercentage=60 \
     --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow \
     -cp "$BENCH_CLASS_PATH" "${@:2}"
+}
+
+# Runs a main class that coordinates the fleet simulator. NOMADTREE_JAVA_OPTS holds extra JVM options.
+run_simulator() {
+  # shellcheck disable=SC2086 # NOMADTREE_JAVA_OPTS is a list.
+  "$java_home/bin/java" -XX:+UseParallelGC -XX:+UseCompactObjectHeaders -XX:MaxRAMPercentage=50 \
+    -XX:FreqInlineSize=120 -XX:InlineSmallCode=1000 --enable-native-access=ALL-UNNAMED \
+    --sun-misc-unsafe-memory-access=allow ${NOMADTREE_JAVA_OPTS:-} -cp "$BENCH_CLASS_PATH" "$@"
 }

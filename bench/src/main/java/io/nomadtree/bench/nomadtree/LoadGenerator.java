@@ -1,5 +1,6 @@
 package io.nomadtree.bench.nomadtree;
 
+import io.nomadtree.bench.workload.Profiler;
 import io.nomadtree.bench.workload.Scenario;
 import io.nomadtree.bench.workload.ScenarioProperties;
 import io.nomadtree.bench.workload.Workload;
@@ -143,7 +144,8 @@ public final class LoadGenerator {
     if (profileFile.isEmpty()) {
       return run.measure(() -> {});
     }
-    Profiler profiler = new Profiler(cluster, clusterDirectory, profileEvent);
+    Profiler profiler = new Profiler(cluster, clusterDirectory);
+    profiler.start(profileEvent);
     return run.measure(() -> profiler.stop(Path.of(profileFile)));
   }
 

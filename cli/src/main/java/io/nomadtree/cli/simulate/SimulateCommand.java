@@ -2,6 +2,7 @@ package io.nomadtree.cli.simulate;
 
 import io.nomadtree.simulator.fleet.Simulation;
 import io.nomadtree.simulator.fleet.SimulationOptions;
+import io.nomadtree.simulator.fleet.StormObserver;
 import io.nomadtree.simulator.report.Report;
 import io.nomadtree.simulator.report.ReportWriter;
 import io.nomadtree.simulator.workload.Workload;
@@ -118,7 +119,8 @@ public final class SimulateCommand implements Callable<Integer> {
             workDirectory,
             remote == null ? null : remote.resolve(),
             new SimulationOptions.Hooks(afterLoadCommand, beforeStormCommand, afterStormCommand),
-            syncLogFile);
+            syncLogFile,
+            StormObserver.NONE);
     checkOutputFile("--report", reportFile);
     if (syncLogFile != null) {
       checkOutputFile("--sync-log", syncLogFile);

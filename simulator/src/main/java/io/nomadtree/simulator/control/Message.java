@@ -2,14 +2,15 @@ package io.nomadtree.simulator.control;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.nomadtree.simulator.report.DeviceOutcome;
+import io.nomadtree.simulator.report.SyncTiming;
 import io.nomadtree.simulator.workload.Workload;
 import java.util.List;
 import java.util.Map;
 
 /**
  * What the coordinator and a device process tell each other. The process sends {@link Join}, and
- * then answers each of the coordinator's messages with any number of {@link Synced} and {@link
- * HistoryPart}, followed by {@link PhaseEnd} or {@link Failure}.
+ * then answers each of the coordinator's messages with any number of {@link Replied}, {@link
+ * Synced} and {@link HistoryPart}, followed by {@link PhaseEnd} or {@link Failure}.
  */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
 public sealed interface Message {
@@ -43,6 +44,12 @@ public sealed interface Message {
 
   /** Starts the arrivals {@code delayMillis} after the message, so that clocks need not agree. */
   record StartStorm(int delayMillis) implements Message {}
+
+  /** Makes the devices apply the replies that the storm has deferred. */
+  record ApplyReplies() implements Message {}
+
+  /** The servers have done their part of a sync in the storm. */
+  record Replied(SyncTiming timing) implements Message {}
 
   /** Asks for the process's history, and ends the process. */
   record SendHistory() implements Message {}

@@ -1,5 +1,6 @@
 package io.nomadtree.simulator.device;
 
+import java.util.Collections;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletionException;
@@ -10,8 +11,6 @@ import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.BiConsumer;
-import java.util.function.Consumer;
-import java.util.stream.IntStream;
 
 /**
  * Runs blocking work on virtual threads. The first failure, or an interrupt of the caller,
@@ -23,6 +22,11 @@ public final class Parallel {
   /** Work that an interrupt ends. */
   public interface Task {
     void run() throws Exception;
+  }
+
+  /** Work on one item that an interrupt ends. */
+  public interface Action<T> {
+    void accept(T item) throws Exception;
   }
 
   /** Runs all tasks at once. A task's failure is the cause of a {@link CompletionException}. */
@@ -50,10 +54,10 @@ public final class Parallel {
   }
 
   /** Processes up to {@code threadCount} items at a time. */
-  public static <T> void forEach(List<T> items, int threadCount, Consumer<T> action)
+  public static <T> void forEach(List<T> items, int threadCount, Action<T> action)
       throws InterruptedException {
-    distribute(
-        items, IntStream.range(0, threadCount).boxed().toList(), (_, item) -> action.accept(item));
+    Queue<T> queue = new ConcurrentLinkedQueue<>(items);
+    runAll(Collections.nCopies(threadCount, () -> drainQueue(queue, action)));
   }
 
   /** Gives each item to the next free worker. */
@@ -66,8 +70,7 @@ public final class Parallel {
             .toList());
   }
 
-  private static <T> void drainQueue(Queue<T> queue, Consumer<T> action)
-      throws InterruptedException {
+  private static <T> void drainQueue(Queue<T> queue, Action<T> action) throws Exception {
     for (T item = queue.poll(); item != null; item = queue.poll()) {
       if (Thread.interrupted()) {
         throw new InterruptedException();

@@ -42,7 +42,7 @@ public final class SimulatedDevice implements AutoCloseable {
 
   /** Syncs, or throws {@link IllegalStateException} if the sync does not complete. */
   public SyncResult sync() {
-    SyncResult result = attemptSync(SYNC_TIMEOUT, () -> {});
+    SyncResult result = attemptSync(SYNC_TIMEOUT);
     if (!result.isComplete()) {
       throw new IllegalStateException(
           "sync of " + name + " did not complete: " + result.lastFailure());
@@ -50,19 +50,34 @@ public final class SimulatedDevice implements AutoCloseable {
     return result;
   }
 
+  /** Syncs until {@code timeout}. */
+  public SyncResult attemptSync(Duration timeout) {
+    recorder.recordSyncStart(store.readState().getSubscriptionsList());
+    return recordResult(device.sync(timeout));
+  }
+
+  /** Starts a sync, and returns when its first reply is buffered. */
+  public BufferedSync startSync(Duration timeout) {
+    recorder.recordSyncStart(store.readState().getSubscriptionsList());
+    return new BufferedSync(device.startSync(timeout), options);
+  }
+
   /**
-   * Syncs until {@code timeout}.
+   * Runs the rest of {@code sync}.
    *
    * @param onReturn runs as soon as the SDK returns, before the replica is hashed
    */
-  public SyncResult attemptSync(Duration timeout, Runnable onReturn) {
-    recorder.recordSyncStart(store.readState().getSubscriptionsList());
+  public SyncResult finishSync(BufferedSync sync, Runnable onReturn) throws InterruptedException {
     SyncResult result;
     try {
-      result = device.sync(timeout);
+      result = sync.finishSession();
     } finally {
       onReturn.run();
     }
+    return recordResult(result);
+  }
+
+  private SyncResult recordResult(SyncResult result) {
     if (result.isComplete()) {
       DeviceState state = store.readState();
       recorder.recordSyncEnd(

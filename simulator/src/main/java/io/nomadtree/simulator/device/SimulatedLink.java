@@ -59,6 +59,11 @@ public final class SimulatedLink implements Connection {
     startDelayNanos = measureWaitNanos();
   }
 
+  /** Starts the apply time now, because the reply has waited in a {@link BufferedSync}. */
+  public void restartApplyTime() {
+    deliveryNanos = System.nanoTime();
+  }
+
   /** Ends the apply time. Call it when the SDK has applied the download. */
   public void stopMeasurement() {
     isMeasuring = false;

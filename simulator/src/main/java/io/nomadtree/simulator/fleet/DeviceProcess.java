@@ -105,6 +105,7 @@ public final class DeviceProcess {
           case Message.SyncAll() -> reps.syncAll();
           case Message.StartStorm(int delayMillis) ->
               reps.runStorm(System.nanoTime() + delayMillis * 1_000_000L, coordinator);
+          case Message.ApplyReplies() -> reps.applyReplies(coordinator);
           case Message.SendHistory() -> sendHistory(historyFile);
           default -> throw new IOException("unexpected " + phase.getClass().getSimpleName());
         }

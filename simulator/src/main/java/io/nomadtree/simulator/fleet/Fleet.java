@@ -6,6 +6,7 @@ import io.nomadtree.simulator.control.Message;
 import io.nomadtree.simulator.device.Parallel;
 import io.nomadtree.simulator.plan.FleetPlan;
 import io.nomadtree.simulator.report.DeviceOutcome;
+import io.nomadtree.simulator.report.SyncTiming;
 import io.nomadtree.simulator.wholesale.TreeLayout;
 import java.io.EOFException;
 import java.io.IOException;
@@ -66,10 +67,28 @@ final class Fleet {
     runPhase(_ -> new Message.SyncAll(), (_, _) -> {});
   }
 
-  /** Passes on each outcome, from several threads, and returns the processes' CPU seconds. */
-  double runStorm(int delayMillis, Consumer<DeviceOutcome> consumer) throws InterruptedException {
+  /**
+   * Passes on each reply's timing and each outcome that is not deferred, from several threads, and
+   * returns the processes' CPU seconds.
+   */
+  double runStorm(
+      int delayMillis, Consumer<SyncTiming> replyConsumer, Consumer<DeviceOutcome> outcomeConsumer)
+      throws InterruptedException {
     return runPhase(
         _ -> new Message.StartStorm(delayMillis),
+        (_, reply) -> {
+          if (reply instanceof Message.Replied(SyncTiming timing)) {
+            replyConsumer.accept(timing);
+          } else {
+            outcomeConsumer.accept(((Message.Synced) reply).outcome());
+          }
+        });
+  }
+
+  /** Passes on the outcome of each deferred sync, from several threads. */
+  void applyReplies(Consumer<DeviceOutcome> consumer) throws InterruptedException {
+    runPhase(
+        _ -> new Message.ApplyReplies(),
         (_, reply) -> consumer.accept(((Message.Synced) reply).outcome()));
   }
 

@@ -4,6 +4,7 @@ import io.nomadtree.client.store.DeviceStore;
 import io.nomadtree.client.sync.SyncResult;
 import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.server.runtime.Failures;
+import io.nomadtree.simulator.device.BufferedSync;
 import io.nomadtree.simulator.device.DeviceFactory;
 import io.nomadtree.simulator.device.Parallel;
 import io.nomadtree.simulator.device.SimulatedDevice;
@@ -11,16 +12,18 @@ import io.nomadtree.simulator.device.SimulatedLink;
 import io.nomadtree.simulator.plan.DeviceProfile;
 import io.nomadtree.simulator.plan.RandomStream;
 import io.nomadtree.simulator.report.DeviceOutcome;
+import io.nomadtree.simulator.report.SyncTiming;
 import io.nomadtree.simulator.store.CompactStore;
 import io.nomadtree.simulator.wholesale.OfflineWork;
 import io.nomadtree.simulator.wholesale.SalesModel;
 import io.nomadtree.simulator.wholesale.TreeLayout;
 import io.nomadtree.simulator.workload.Workload;
 import java.time.Duration;
-import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** One rep's device, from its last sync before the storm to its sync in it. Not thread-safe. */
 final class Rep implements AutoCloseable {
@@ -30,6 +33,8 @@ final class Rep implements AutoCloseable {
   private final OfflineWork.Series workSeries;
   private Tablet tablet;
   private OfflineWork.Result work = OfflineWork.Result.EMPTY;
+  private @Nullable BufferedSync deferredSync;
+  private String error = "";
 
   /** A store, with the device that has opened it. */
   private record Tablet(DeviceStore store, SimulatedLink link, SimulatedDevice device) {
@@ -82,10 +87,35 @@ final class Rep implements AutoCloseable {
     work = work.append(workSeries.queueTransactions(tablet.device.getSdk(), 0.5));
   }
 
-  /** Runs the sync that was due at {@code arrivalNanos}, a value of {@link System#nanoTime}. */
-  DeviceOutcome reconnect(long arrivalNanos) throws InterruptedException {
-    String error =
-        profile.hasConcurrentResend() ? syncWithCopy(arrivalNanos) : sync(tablet, arrivalNanos);
+  /**
+   * Runs the sync that was due at {@code arrivalNanos}, a value of {@link System#nanoTime}, until
+   * the servers have done their part.
+   */
+  SyncTiming reconnect(long arrivalNanos) throws InterruptedException {
+    if (profile.hasConcurrentResend()) {
+      error = syncWithCopy(arrivalNanos);
+    } else {
+      BufferedSync sync = startSync(tablet, arrivalNanos);
+      if (workload.storm().defersReplies() && sync.hasCompleteReply()) {
+        deferredSync = sync;
+        tablet.device.disconnect();
+      } else {
+        error = finishSync(tablet, sync);
+      }
+    }
+    return tablet.link.getTiming();
+  }
+
+  boolean hasDeferredReply() {
+    return deferredSync != null;
+  }
+
+  /** Applies a deferred reply, and returns the result of {@link #reconnect}. */
+  DeviceOutcome finishStorm() throws InterruptedException {
+    if (deferredSync != null) {
+      tablet.link.restartApplyTime();
+      error = finishSync(tablet, deferredSync);
+    }
     return new DeviceOutcome(
         profile.index(),
         error,
@@ -117,22 +147,33 @@ final class Rep implements AutoCloseable {
     Tablet copy = openTablet("-copy", tablet.copyStore());
     Queue<String> errors = new ConcurrentLinkedQueue<>();
     try (SimulatedDevice _ = copy.device) {
-      Parallel.forEach(List.of(tablet, copy), 2, source -> errors.add(sync(source, arrivalNanos)));
+      Parallel.runAll(
+          Stream.of(tablet, copy)
+              .<Parallel.Task>map(
+                  source -> () -> errors.add(finishSync(source, startSync(source, arrivalNanos))))
+              .toList());
     }
-    return errors.stream().filter(error -> !error.isEmpty()).collect(Collectors.joining("; "));
+    return errors.stream().filter(text -> !text.isEmpty()).collect(Collectors.joining("; "));
+  }
+
+  private BufferedSync startSync(Tablet source, long arrivalNanos) {
+    source.link.startMeasurement(arrivalNanos);
+    return source.device.startSync(getSyncTimeout());
+  }
+
+  private Duration getSyncTimeout() {
+    return Duration.ofSeconds(workload.storm().syncTimeoutSeconds());
   }
 
   /** Returns why the sync did not complete, or the empty string. */
-  private String sync(Tablet source, long arrivalNanos) {
-    Duration timeout = Duration.ofSeconds(workload.storm().syncTimeoutSeconds());
-    source.link.startMeasurement(arrivalNanos);
+  private String finishSync(Tablet source, BufferedSync sync) throws InterruptedException {
     try {
-      SyncResult result = source.device.attemptSync(timeout, source.link::stopMeasurement);
+      SyncResult result = source.device.finishSync(sync, source.link::stopMeasurement);
       if (result.isComplete()) {
         return "";
       }
       // Drains the outbox outside the measurement, because the checker needs every verdict.
-      source.device.attemptSync(timeout, () -> {});
+      source.device.attemptSync(getSyncTimeout());
       return "timed out; last failure: " + result.lastFailure();
     } catch (NomadtreeException e) {
       return e.getCode() + ": " + Failures.describe(e);

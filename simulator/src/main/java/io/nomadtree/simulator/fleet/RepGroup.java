@@ -33,7 +33,10 @@ final class RepGroup implements AutoCloseable {
   private final Templates templates;
   private final Semaphore syncPermits;
 
-  /** By device index. A rep leaves after its sync in the storm, which frees its replica. */
+  /**
+   * By device index. A rep leaves once it has applied its reply in the storm, which frees its
+   * replica.
+   */
   private final Map<Integer, Rep> reps = new ConcurrentHashMap<>();
 
   RepGroup(Workload workload, int processIndex, DeviceFactory devices, Path storeDirectory) {
@@ -91,6 +94,14 @@ final class RepGroup implements AutoCloseable {
             .toList());
   }
 
+  /** Applies the replies that the storm has deferred, and reports those syncs. */
+  void applyReplies(ControlChannel coordinator) throws InterruptedException {
+    Parallel.forEach(
+        List.copyOf(reps.keySet()),
+        Runtime.getRuntime().availableProcessors(),
+        index -> finishStorm(index, coordinator));
+  }
+
   @Override
   public void close() {
     reps.values().forEach(Rep::close);
@@ -101,10 +112,21 @@ final class RepGroup implements AutoCloseable {
     long arrivalNanos = startNanos + profile.arrivalMicros() * 1000;
     Thread.sleep(Duration.ofNanos(arrivalNanos - System.nanoTime()));
     syncPermits.acquire();
-    try (Rep rep = Objects.requireNonNull(reps.remove(profile.index()))) {
-      coordinator.send(new Message.Synced(rep.reconnect(arrivalNanos)));
+    try {
+      Rep rep = Objects.requireNonNull(reps.get(profile.index()));
+      coordinator.send(new Message.Replied(rep.reconnect(arrivalNanos)));
+      if (!rep.hasDeferredReply()) {
+        finishStorm(profile.index(), coordinator);
+      }
     } finally {
       syncPermits.release();
+    }
+  }
+
+  private void finishStorm(int deviceIndex, ControlChannel coordinator)
+      throws IOException, InterruptedException {
+    try (Rep rep = Objects.requireNonNull(reps.remove(deviceIndex))) {
+      coordinator.send(new Message.Synced(rep.finishStorm()));
     }
   }
 

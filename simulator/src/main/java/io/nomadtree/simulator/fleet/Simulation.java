@@ -69,7 +69,7 @@ public final class Simulation {
 
       runHook("beforeStorm", options.hooks().beforeStorm());
       progress.startPhase("storm", workload.storm().seconds() + " s of arrivals");
-      Storm storm = new Storm(testbed, devices, progress);
+      Storm storm = new Storm(testbed, devices, progress, options.observer());
       StormResult result = storm.run(fleet, office);
       if (options.syncLogFile() != null) {
         SyncLog.write(options.syncLogFile(), workload, storm.getStartTime(), result.outcomes());

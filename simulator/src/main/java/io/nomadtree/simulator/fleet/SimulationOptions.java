@@ -17,11 +17,14 @@ public record SimulationOptions(
     @Nullable Path workDirectory,
     @Nullable RemoteDevices remoteDevices,
     Hooks hooks,
-    @Nullable Path syncLogFile) {
+    @Nullable Path syncLogFile,
+    StormObserver observer) {
 
   /** Shell commands that the run waits for between its phases. Null means none. */
   public record Hooks(
-      @Nullable String afterLoad, @Nullable String beforeStorm, @Nullable String afterStorm) {}
+      @Nullable String afterLoad, @Nullable String beforeStorm, @Nullable String afterStorm) {
+    public static final Hooks NONE = new Hooks(null, null, null);
+  }
 
   /**
    * Makes the coordinator wait for device processes that the user starts.

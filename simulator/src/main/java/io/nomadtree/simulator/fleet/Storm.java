@@ -7,7 +7,9 @@ import io.nomadtree.simulator.plan.FleetPlan;
 import io.nomadtree.simulator.report.DeviceOutcome;
 import io.nomadtree.simulator.report.InjectedFault;
 import io.nomadtree.simulator.report.Interval;
+import io.nomadtree.simulator.report.Report;
 import io.nomadtree.simulator.report.StormResult;
+import io.nomadtree.simulator.report.SyncTiming;
 import io.nomadtree.simulator.wholesale.BackOffice;
 import io.nomadtree.simulator.workload.BackOfficeSettings.Activity;
 import io.nomadtree.simulator.workload.Fault;
@@ -22,6 +24,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 
 /** The measured phase: the fleet reconnects while the back office works and nodes fail. */
@@ -38,10 +41,13 @@ final class Storm {
   private final List<InjectedFault> faults = Collections.synchronizedList(new ArrayList<>());
   private final CountDownLatch drained = new CountDownLatch(1);
   private final SlowReaders readers;
+  private final StormObserver observer;
+  private final AtomicInteger replyCount = new AtomicInteger();
   private long startNanos;
   private double deviceCpuSeconds;
 
-  Storm(Testbed testbed, DeviceFactory devices, Progress progress) {
+  Storm(Testbed testbed, DeviceFactory devices, Progress progress, StormObserver observer) {
+    this.observer = observer;
     readers = new SlowReaders(testbed, devices, drained);
     workload = testbed.workload();
     cluster = testbed.cluster();
@@ -65,14 +71,27 @@ final class Storm {
     tasks.add(() -> readers.runReaders(startNanos));
     tasks.add(this::showProgress);
     workload.storm().faults().forEach(fault -> tasks.add(() -> injectFault(fault)));
+    FeedConsumer feed =
+        workload.storm().hasFeedConsumer() ? new FeedConsumer(cluster.getEndpoint()) : null;
+    if (feed != null) {
+      tasks.add(() -> feed.readEvents(drained));
+    }
+    observer.onStormStart(cluster);
     double startCpuSeconds = cluster.getServerCpuSeconds();
     startNanos = System.nanoTime() + Duration.ofMillis(START_DELAY_MILLIS).toNanos();
     Parallel.runAll(tasks);
+    double serverCpuSeconds = cluster.getServerCpuSeconds() - startCpuSeconds;
+    observer.onStormEnd();
+    if (workload.storm().defersReplies()) {
+      progress.startPhase("apply", "the devices apply their replies");
+      fleet.applyReplies(outcomes::add);
+    }
     return new StormResult(
         List.copyOf(outcomes),
         List.copyOf(faults),
         readers.getResult(),
-        cluster.getServerCpuSeconds() - startCpuSeconds,
+        feed == null ? Report.Feed.NONE : feed.getResult(),
+        serverCpuSeconds,
         deviceCpuSeconds);
   }
 
@@ -82,8 +101,13 @@ final class Storm {
   }
 
   private void runFleet(Fleet fleet) throws InterruptedException {
-    deviceCpuSeconds = fleet.runStorm(START_DELAY_MILLIS, outcomes::add);
+    deviceCpuSeconds = fleet.runStorm(START_DELAY_MILLIS, this::countReply, outcomes::add);
     drained.countDown();
+  }
+
+  private void countReply(SyncTiming timing) {
+    replyCount.incrementAndGet();
+    observer.onReply(timing);
   }
 
   private void runOffice(BackOffice office, List<BackOffice.Round> rounds)
@@ -127,7 +151,7 @@ final class Storm {
 
   private void showProgress() throws InterruptedException {
     while (!drained.await(1, TimeUnit.SECONDS)) {
-      int syncedCount = outcomes.size();
+      int syncedCount = replyCount.get();
       long elapsedMicros = getElapsedMicros();
       long arrivedCount =
           Arrays.stream(arrivalMicros).filter(time -> time <= elapsedMicros).count();

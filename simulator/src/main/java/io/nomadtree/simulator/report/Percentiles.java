@@ -4,7 +4,7 @@ import java.util.stream.LongStream;
 
 /** Exact nearest-rank percentiles in milliseconds; all 0 without samples. */
 public record Percentiles(double p50, double p99, double max) {
-  static Percentiles ofMicros(LongStream micros) {
+  public static Percentiles ofMicros(LongStream micros) {
     long[] sorted = micros.sorted().toArray();
     return new Percentiles(
         getPercentile(sorted, 50), getPercentile(sorted, 99), getPercentile(sorted, 100));

@@ -29,6 +29,7 @@ public record Report(
     List<InjectedFault> faults,
     List<Double> commitGapMillis,
     Readers readers,
+    Feed feed,
     Check check,
     Map<String, Double> phaseSeconds,
     Workload workload,
@@ -55,6 +56,15 @@ public record Report(
    * @param cutCount those whose download failed while they were reading
    */
   public record Readers(long startedCount, long completedCount, long cutCount, long byteCount) {}
+
+  /**
+   * What the feed consumer received during the storm; all 0 without one.
+   *
+   * @param misorderedCount the events whose timestamp was not above that of the previous one
+   */
+  public record Feed(long eventCount, long misorderedCount) {
+    public static final Feed NONE = new Feed(0, 0);
+  }
 
   /** How orders survived conflicts, and why others failed. */
   public record Orders(

@@ -54,7 +54,7 @@ public final class StormAnalysis {
     Report.Cohort fleet = measureCohort(_ -> true);
     Tally transactions = fleet.orders().add(fleet.otherTransactions());
     return new Report(
-        listFailures(check, audit),
+        listFailures(check, audit, transactions),
         check.violationCount(),
         transactions.committedCount(),
         transactions.refusedCount(),
@@ -72,6 +72,7 @@ public final class StormAnalysis {
         storm.faults(),
         commitGapMillis,
         storm.readers(),
+        storm.feed(),
         new Report.Check(
             check.violationCounts().getOrDefault(Promise.JUSTIFIED_REFUSAL, 0L),
             check.undecidedCount(),
@@ -82,7 +83,7 @@ public final class StormAnalysis {
         Backlog.measure(syncs.stream().map(Sync::getWait).toList(), workload.storm().seconds()));
   }
 
-  private List<String> listFailures(CheckResult check, Report.Audit audit) {
+  private List<String> listFailures(CheckResult check, Report.Audit audit, Tally transactions) {
     List<String> failures = new ArrayList<>();
     if (!check.isPassed()) {
       failures.add(
@@ -99,6 +100,16 @@ public final class StormAnalysis {
     }
     if (storm.readers().cutCount() > 0) {
       failures.add(storm.readers().cutCount() + " slow readers were cut off");
+    }
+    // A restored device has sent a part of its transactions before the storm.
+    long minEventCount =
+        workload.storm().hasFeedConsumer() && workload.fleet().restoredShare() == 0
+            ? transactions.committedCount() + transactions.refusedCount()
+            : 0;
+    if (storm.feed().misorderedCount() > 0 || storm.feed().eventCount() < minEventCount) {
+      failures.add(
+          "the feed had %d events, %d of them out of order; expected at least %d in order"
+              .formatted(storm.feed().eventCount(), storm.feed().misorderedCount(), minEventCount));
     }
     if (audit.lowestStock() < 0) {
       failures.add("stock fell to " + audit.lowestStock());

@@ -7,5 +7,6 @@ public record StormResult(
     List<DeviceOutcome> outcomes,
     List<InjectedFault> faults,
     Report.Readers readers,
+    Report.Feed feed,
     double serverCpuSeconds,
     double deviceCpuSeconds) {}

@@ -12,6 +12,7 @@ import java.util.List;
  *
  * @param arrivalCurve the relative arrival rates of equal intervals of the storm
  * @param maxConcurrentSyncCount further devices wait for their turn; 0 means no limit
+ * @param defersReplies whether a device buffers a complete reply, and applies it after the storm
  * @param morningCount how often the fleet works offline and syncs; the last time is the storm
  * @param pastReadShare the share of the territories that is read at an earlier timestamp afterwards
  */
@@ -19,6 +20,8 @@ public record StormSettings(
     int seconds,
     List<Double> arrivalCurve,
     int maxConcurrentSyncCount,
+    boolean defersReplies,
+    boolean hasFeedConsumer,
     int syncTimeoutSeconds,
     int morningCount,
     List<Fault> faults,

@@ -100,7 +100,9 @@ class StormAnalysisTest {
             .toList();
     StormAnalysis analysis =
         new StormAnalysis(
-            WORKLOAD, new StormResult(outcomes, faults, new Report.Readers(0, 0, 0, 0), 0, 0));
+            WORKLOAD,
+            new StormResult(
+                outcomes, faults, new Report.Readers(0, 0, 0, 0), Report.Feed.NONE, 0, 0));
 
     assertThat(analysis.measureCommitGapMillis(_ -> 1).getFirst()).isGreaterThan(7000);
   }
@@ -131,7 +133,9 @@ class StormAnalysisTest {
             .toList();
     StormAnalysis analysis =
         new StormAnalysis(
-            WORKLOAD, new StormResult(outcomes, faults, new Report.Readers(0, 0, 0, 0), 0, 0));
+            WORKLOAD,
+            new StormResult(
+                outcomes, faults, new Report.Readers(0, 0, 0, 0), Report.Feed.NONE, 0, 0));
     Report.Traffic traffic = analysis.measureTraffic(key -> (int) (key % 3), _ -> 0);
     return analysis.createReport(
         check,

@@ -1,4 +1,4 @@
-package io.nomadtree.bench.nomadtree;
+package io.nomadtree.bench.workload;
 
 import com.sun.tools.attach.AgentInitializationException;
 import com.sun.tools.attach.AgentLoadException;
@@ -14,9 +14,9 @@ import java.util.List;
 import java.util.Objects;
 
 /** async-profiler, attached to every node of a cluster. */
-final class Profiler {
+public final class Profiler {
   /** The options that the nodes need for it. */
-  static final List<String> JVM_OPTIONS =
+  public static final List<String> JVM_OPTIONS =
       List.of(
           "-XX:+EnableDynamicAgentLoading",
           "-XX:+UnlockDiagnosticVMOptions",
@@ -25,8 +25,8 @@ final class Profiler {
   private final LocalCluster cluster;
   private final Path library;
 
-  /** Starts profiling {@code event}, such as cpu, wall, alloc or lock. */
-  Profiler(LocalCluster cluster, Path temporaryDirectory, String event) throws IOException {
+  /** Loads the profiler into the nodes. */
+  public Profiler(LocalCluster cluster, Path temporaryDirectory) throws IOException {
     this.cluster = cluster;
     library = temporaryDirectory.resolve("libasyncProfiler.so").toAbsolutePath();
     String platform = System.getProperty("os.arch").equals("aarch64") ? "linux-arm64" : "linux-x64";
@@ -35,12 +35,20 @@ final class Profiler {
       Files.copy(Objects.requireNonNull(input), library);
     }
     for (int nodeId : cluster.getNodeIds()) {
-      sendCommand(nodeId, "start,threads,event=" + event);
+      sendCommand(nodeId, "status,file=" + library.resolveSibling("status"));
+    }
+  }
+
+  /** Starts profiling {@code event}, such as cpu, wall, alloc or lock. */
+  public void start(String event) throws IOException {
+    String interval = event.equals("cpu") ? ",interval=2ms" : "";
+    for (int nodeId : cluster.getNodeIds()) {
+      sendCommand(nodeId, "start,threads,event=" + event + interval);
     }
   }
 
   /** Stops profiling, and writes the collapsed stacks of all nodes. Each starts with its thread. */
-  void stop(Path outputFile) throws IOException {
+  public void stop(Path outputFile) throws IOException {
     try (OutputStream output = Files.newOutputStream(outputFile)) {
       for (int nodeId : cluster.getNodeIds()) {
         Path nodeFile = library.resolveSibling("node-" + nodeId + ".collapsed");
