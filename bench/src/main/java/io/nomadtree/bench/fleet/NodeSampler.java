@@ -94,7 +94,7 @@ record NodeSampler(LocalCluster cluster) {
       String name = Files.readString(directory.resolve("comm")).replaceAll("[-#]?\\d+\\s*$", "");
       String[] fields = Files.readString(directory.resolve("schedstat")).strip().split(" ", -1);
       counters.addValue(THREAD_MILLIS + name.strip(), Long.parseLong(fields[0]) / 1e6);
-      counters.addValue(CONTEXT_SWITCHES, Long.parseLong(fields[2]));
+      counters.addValue(CONTEXT_SWITCHES, Double.parseDouble(fields[2]));
     } catch (IOException _) {
       // The thread has ended since the directory was listed.
     }

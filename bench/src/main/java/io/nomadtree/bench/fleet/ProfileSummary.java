@@ -43,6 +43,6 @@ final class ProfileSummary {
         serverClass.lookingAt()
             ? serverClass.group(1)
             : "[" + (thread.lookingAt() ? thread.group(1).replace(" tid=", "") : "") + "]";
-    samples.addValue(owner, Long.parseLong(line.substring(line.lastIndexOf(' ') + 1)));
+    samples.addValue(owner, Double.parseDouble(line.substring(line.lastIndexOf(' ') + 1)));
   }
 }

@@ -3,6 +3,7 @@ package io.nomadtree.simulator.fleet;
 import io.nomadtree.simulator.control.ControlChannel;
 import io.nomadtree.simulator.control.Message;
 import io.nomadtree.simulator.workload.FleetSettings;
+import io.nomadtree.simulator.workload.Workload;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -24,12 +25,14 @@ final class DeviceProcessLauncher {
   private static final double HEAP_MEBIBYTES_PER_DEVICE = 0.5;
 
   private final FleetSettings fleet;
+  private final boolean isClosedLoop;
   private final Workspace workspace;
   private final Progress progress;
   private final List<Process> children = new ArrayList<>();
 
-  DeviceProcessLauncher(FleetSettings fleet, Workspace workspace, Progress progress) {
-    this.fleet = fleet;
+  DeviceProcessLauncher(Workload workload, Workspace workspace, Progress progress) {
+    fleet = workload.fleet();
+    isClosedLoop = workload.storm().maxConcurrentSyncCount() > 0;
     this.workspace = workspace;
     this.progress = progress;
   }
@@ -62,8 +65,9 @@ final class DeviceProcessLauncher {
     ProcessBuilder builder =
         new ProcessBuilder(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                // A collector's pause would count as the server's wait.
-                "-XX:+UseZGC",
+                // A pause would count as the server's wait, but ZGC needs a third of the CPU.
+                isClosedLoop ? "-XX:+UseParallelGC" : "-XX:+UseZGC",
+                "-Xms" + heapMebibytes + "m",
                 "-XX:+UseCompactObjectHeaders",
                 // Less inlining halves the time that the JIT compiler needs.
                 "-XX:FreqInlineSize=120",

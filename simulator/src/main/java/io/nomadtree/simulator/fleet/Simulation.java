@@ -130,8 +130,7 @@ public final class Simulation {
   }
 
   private Fleet startFleet(Testbed testbed) throws IOException, InterruptedException {
-    DeviceProcessLauncher launcher =
-        new DeviceProcessLauncher(workload.fleet(), workspace, progress);
+    DeviceProcessLauncher launcher = new DeviceProcessLauncher(workload, workspace, progress);
     SimulationOptions.RemoteDevices remote = options.remoteDevices();
     Fleet fleet =
         new Fleet(
