@@ -102,7 +102,8 @@ final class DeviceLoader {
             new TransactionEntry.Upload(
                 requestEpoch,
                 upload.getFailedNoncesList().contains(nonce),
-                upload.getClaimsMap().get(nonce));
+                upload.getClaimsMap().get(nonce),
+                upload.getEpochOriginsList());
         entry.addUpload(presented);
         checkResend(entry, presented);
       }
@@ -134,13 +135,7 @@ final class DeviceLoader {
                   hasCommitted ? "failed" : "not failed",
                   last.getStatus()));
     }
-    Claim expected =
-        hasCommitted && last.getClaim().getTimestamp() == 0
-            ? Claim.newBuilder()
-                .setTimestamp(last.getTimestamp())
-                .addAllFallbackIndexes(last.getFallbackIndexesList())
-                .build()
-            : last.getClaim();
+    Claim expected = deriveClaim(last);
     // An SDK before 0.4.0 sends no claims.
     if (upload.claim() == null
         ? hasSentClaim && (hasCommitted || Verdicts.isWaiting(last))
@@ -154,6 +149,20 @@ final class DeviceLoader {
                   upload.claim() == null ? "no claim" : Verdicts.formatClaim(upload.claim()),
                   Verdicts.formatClaim(expected)));
     }
+  }
+
+  private static Claim deriveClaim(Verdict lost) {
+    Claim.Builder claim = lost.getClaim().toBuilder();
+    long origin = lost.getStamp().getOrigin();
+    if (claim.getTimestamp() != 0) {
+      claim.setTimestamp(Math.min(claim.getTimestamp(), lost.getTimestamp()));
+    } else if (lost.getStatus() == VerdictStatus.COMMITTED) {
+      claim.setTimestamp(lost.getTimestamp()).addAllFallbackIndexes(lost.getFallbackIndexesList());
+    } else if (origin > lost.getTimestamp()) {
+      claim.setTimestamp(lost.getTimestamp());
+    }
+    boolean keepsOrigin = claim.getTimestamp() != 0 && origin > claim.getTimestamp();
+    return claim.setOrigin(keepsOrigin ? origin : 0).build();
   }
 
   private void addVerdict(Verdict verdict, long timeNanos) {

@@ -1,6 +1,7 @@
 package io.nomadtree.simulator.checker;
 
 import io.nomadtree.protocol.Claim;
+import io.nomadtree.protocol.EpochOrigin;
 import io.nomadtree.protocol.Omission;
 import io.nomadtree.protocol.Stamp;
 import io.nomadtree.protocol.Transaction;
@@ -95,17 +96,33 @@ final class RecoveryClassifier {
       return inherit(waiting);
     }
     if (presented != null && claimsCommit) {
-      return createOwn(presented, presented.getTimestamp());
+      return createOwn(
+          presented.toBuilder().clearOrigin().build(),
+          Math.max(presented.getTimestamp(), presented.getOrigin()));
     }
     if (isPlaceholder(transaction)) {
       return null;
     }
     if (upload.isListedAsFailed() || (presented == null && cut != Long.MAX_VALUE)) {
       long knownCut = cut == Long.MAX_VALUE ? history.getEpochs().getLastCut(getEpoch(entry)) : cut;
-      long timestamp = Math.max(knownCut, transaction.getBase()) + 1;
+      long timestamp =
+          Math.max(knownCut, Math.min(transaction.getBase(), findLaterStart(upload))) + 1;
       return createOwn(Claim.newBuilder().setTimestamp(timestamp).build(), transaction.getBase());
     }
     return hasLostView ? createOwn(Claim.getDefaultInstance(), transaction.getBase()) : null;
+  }
+
+  /** Returns the lowest start of an ended epoch that the upload lists after the transaction's. */
+  private long findLaterStart(TransactionEntry.Upload upload) {
+    long start = Long.MAX_VALUE;
+    for (EpochOrigin origin : upload.origins()) {
+      if (origin.getEpoch() == transaction.getEpoch()) {
+        start = Long.MAX_VALUE;
+      } else if (origin.getEpoch() != getEpoch(entry) && origin.getFirstTimestamp() != 0) {
+        start = Math.min(start, origin.getFirstTimestamp());
+      }
+    }
+    return start;
   }
 
   private boolean retriesUnresolvedWork() {
@@ -136,9 +153,10 @@ final class RecoveryClassifier {
         claim.addFallbackIndexes(index);
       }
     }
-    if (!original.isResend() && getEpoch(waiting) != getEpoch(entry)) {
-      claim.setTimestamp(
-          history.getEpochs().getSharedTimestamp(getEpoch(waiting), getEpoch(entry)) + 1);
+    if (getEpoch(waiting) != getEpoch(entry)) {
+      long aboveCut =
+          history.getEpochs().getSharedTimestamp(getEpoch(waiting), getEpoch(entry)) + 1;
+      claim.setTimestamp(original.isResend() ? Math.min(claim.getTimestamp(), aboveCut) : aboveCut);
     }
     return new Recovery(
         claim.build(),

@@ -3,6 +3,7 @@ package io.nomadtree.simulator.checker;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.nomadtree.protocol.Claim;
+import io.nomadtree.protocol.EpochOrigin;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.TransactionId;
@@ -27,7 +28,8 @@ final class TransactionEntry {
   record Sender(DeviceEntry device, Grants grants) {}
 
   /** How a request presented the transaction. {@code epoch} is 0 if it named none. */
-  record Upload(int epoch, boolean isListedAsFailed, @Nullable Claim claim) {}
+  record Upload(
+      int epoch, boolean isListedAsFailed, @Nullable Claim claim, List<EpochOrigin> origins) {}
 
   private final TransactionId id;
   private final List<Sender> senders = new ArrayList<>(1);
@@ -113,7 +115,7 @@ final class TransactionEntry {
   /** Makes it a retry that no device has sent, and whose {@code storedVerdict} none receives. */
   void markAsServerRetry(Verdict storedVerdict) {
     isServerRetry = true;
-    addUpload(new Upload(storedVerdict.getEpoch(), false, Claim.getDefaultInstance()));
+    addUpload(new Upload(storedVerdict.getEpoch(), false, Claim.getDefaultInstance(), List.of()));
     sendTimeNanos = Long.MIN_VALUE;
     setVerdict(storedVerdict, Long.MAX_VALUE - 1);
   }

@@ -76,7 +76,7 @@ final class Verdicts {
    * Returns the parts of {@code verdict} that the contract determines, with its lists in order. It
    * leaves out the position in commit order, the error's message, the conflict's details, the found
    * value, the other dependencies, and the missed redirects that another failure lists. Of waiting
-   * work it also leaves out the conflict and the effective base.
+   * work it also leaves out the conflict, the cut and the effective base.
    */
   static Verdict normalize(Verdict verdict) {
     Verdict.Builder result =
@@ -84,6 +84,7 @@ final class Verdicts {
             .clearTransaction()
             .clearTimestamp()
             .clearEpoch()
+            .clearCut()
             .clearOtherDependencies()
             .clearDependencyRedirects();
     if (verdict.getGuardFailure() == GuardFailure.NODE_REDIRECTED && !verdict.hasClaim()) {
@@ -142,8 +143,8 @@ final class Verdicts {
   }
 
   static String formatClaim(Claim claim) {
-    return "claim(timestamp=%x, fallbacks=%s)"
-        .formatted(claim.getTimestamp(), claim.getFallbackIndexesList());
+    return "claim(timestamp=%x, origin=%x, fallbacks=%s)"
+        .formatted(claim.getTimestamp(), claim.getOrigin(), claim.getFallbackIndexesList());
   }
 
   static String formatVerdict(Verdict verdict) {

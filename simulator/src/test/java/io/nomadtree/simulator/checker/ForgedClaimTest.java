@@ -264,7 +264,10 @@ class ForgedClaimTest {
 
     Upload resend = rep.resendAsFailed(waiting);
     if (!variant.equals("noClaim")) {
-      resend.setClaim(waiting.verdict.getClaim(), order.verdict.getTimestamp());
+      // The second epoch's timestamps were below the first commit.
+      resend.setClaim(
+          Claim.newBuilder().setTimestamp(waiting.verdict.getTimestamp()).build(),
+          order.verdict.getTimestamp());
     }
     if (variant.equals("committed")) {
       resend.commit();

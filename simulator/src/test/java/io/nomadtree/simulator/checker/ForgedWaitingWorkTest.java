@@ -163,9 +163,12 @@ class ForgedWaitingWorkTest {
   @Test
   void reportsRetryOfTheServerOfWorkThatWaitedInAnEarlierEpoch() {
     Upload waiting = resendBeforeAccount();
-    scenario.restoreBackup(scenario.getLastTimestamp());
+    long cut = scenario.getLastTimestamp();
+    scenario.restoreBackup(cut);
     office.resend(account).commit();
-    rep.retryOnServer(waiting).commit();
+    Upload retry = rep.retryOnServer(waiting);
+    retry.verdict.getClaimBuilder().setTimestamp(cut + 1);
+    retry.commit();
     scenario.assertViolates(Promise.EXACTLY_ONCE, "no unchanged retry");
   }
 

@@ -316,7 +316,7 @@ final class Scenario {
       long nonce = original.transaction.getId().getNonce();
       SyncRequest.Builder request = SyncRequest.newBuilder().addFailedNonces(nonce);
       if (original.verdict.hasClaim()) {
-        request.putClaims(nonce, original.verdict.getClaim());
+        request.putClaims(nonce, Claims.findClaim(original.transaction, original.verdict.build()));
       }
       return send(original.transaction, request);
     }
