@@ -116,3 +116,21 @@ A later `set`, delete or edit that observed the write lacks its observation, wai
 and all its orders would then wait behind any resent stock count.
 
 The first script for the marker failed with the fix too. Its clerk carried no data, so the retry had never committed.
+
+## Epochs whose clocks were behind
+
+A known issue suspected that a resend can miss a successor after two restores. `EpochOrderScriptTest` showed it in four ways. An `add -5` had committed at 100, and again at 15 in an epoch whose clocks were behind.
+A `max 20` saw it there and committed at 20. After the second restore its origin 20 was below the claim 100, so the addition committed on top and gave 15.
+
+| Option | Result |
+|---|---|
+| Advance the clock above each claim | Claims are unsigned, so one device could use up the timestamps |
+| Start each epoch far ahead | No margin bounds a wrong clock, and two restores of one backup still overlap |
+| Let work wait whose claim is in the future | All resends of such an epoch would wait |
+| An epoch in each claim and stamp | Exact, but the cluster cannot order the epochs that were lost before a backup |
+| The claim has the lowest timestamp, and the origin the highest | Chosen. With right clocks nothing changes. With wrong ones, some work waits needlessly |
+
+Lowering only the claim is not enough: a later commit that is repeated below an earlier one would lose its origin. Work without an epoch also began its scan at the highest cut below its claim, and now begins at the lowest.
+
+Seeds 361 and 375 of `RestoreScenario` had another cause. The server's retry has no device that lists the epochs, so for work of an epoch without a backup it scanned from the lowest cut, and met a stamp that the author had seen.
+A waiting verdict now stores its cut.

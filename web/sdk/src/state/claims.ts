@@ -1,5 +1,5 @@
 /** What an upload says about work that a restore can have affected, as the Java SDK's `Claims`. */
-import { create } from "@bufbuild/protobuf";
+import { clone, create } from "@bufbuild/protobuf";
 import { ClaimSchema, type Claim } from "../generated/nomadtree/v1/transaction_pb.js";
 import { isWaiting } from "../model/transaction.js";
 import { isDecided, type DecidedEntry, type OutboxEntry } from "../store/outbox-entry.js";
@@ -9,14 +9,26 @@ export function findClaim(entry: OutboxEntry, serverEpoch: number): Claim | unde
   if (!isDecided(entry)) {
     return entry.epoch === 0 || entry.epoch === serverEpoch ? undefined : create(ClaimSchema);
   }
-  const first = convertReceipt(entry) ?? entry.verdictMessage.claim ?? create(ClaimSchema);
-  if (first.timestamp !== 0n || isWaiting(entry.verdict)) {
-    return first;
+  const claim = clone(
+    ClaimSchema,
+    convertReceipt(entry) ?? entry.verdictMessage.claim ?? create(ClaimSchema),
+  );
+  const { timestamp, fallbackIndexes, stamp } = entry.verdictMessage;
+  const origin = stamp?.origin ?? 0n;
+  // The clocks of a restored cluster can be behind the lost commits. The claim must then precede
+  // whatever has followed the work in any epoch, and the origin follow whatever has preceded it.
+  if (claim.timestamp !== 0n) {
+    claim.timestamp = timestamp < claim.timestamp ? timestamp : claim.timestamp;
+  } else if (entry.verdict.status === "committed") {
+    claim.timestamp = timestamp;
+    claim.fallbackIndexes = fallbackIndexes;
+  } else if (origin > timestamp) {
+    claim.timestamp = timestamp;
+  } else {
+    return isWaiting(entry.verdict) ? claim : undefined;
   }
-  const { timestamp, fallbackIndexes } = entry.verdictMessage;
-  return entry.verdict.status === "committed"
-    ? create(ClaimSchema, { timestamp, fallbackIndexes })
-    : undefined;
+  claim.origin = origin > claim.timestamp ? origin : 0n;
+  return claim;
 }
 
 /** Returns the first commit in the receipt of a verdict from a release before 0.4.0. */

@@ -24,16 +24,28 @@ public final class Claims {
    * verdict}, or null if that is a failure of work that was not recovered.
    */
   public static @Nullable Claim findClaim(Transaction transaction, Verdict verdict) {
-    Claim first = verdict.hasReceipt() ? convertReceipt(transaction, verdict) : verdict.getClaim();
-    if (first.getTimestamp() != 0 || isWaiting(verdict)) {
-      return first;
+    Claim.Builder claim = getStoredClaim(transaction, verdict).toBuilder();
+    long origin = verdict.getStamp().getOrigin();
+    // The clocks of a restored cluster can be behind the lost commits. The claim must then precede
+    // whatever has followed the work in any epoch, and the origin follow whatever has preceded it.
+    if (claim.getTimestamp() != 0) {
+      claim.setTimestamp(Math.min(claim.getTimestamp(), verdict.getTimestamp()));
+    } else if (verdict.getStatus() == VerdictStatus.COMMITTED) {
+      claim
+          .setTimestamp(verdict.getTimestamp())
+          .clearFallbackIndexes()
+          .addAllFallbackIndexes(verdict.getFallbackIndexesList());
+    } else if (origin > verdict.getTimestamp()) {
+      claim.setTimestamp(verdict.getTimestamp());
+    } else {
+      return isWaiting(verdict) ? claim.build() : null;
     }
-    return verdict.getStatus() == VerdictStatus.COMMITTED
-        ? Claim.newBuilder()
-            .setTimestamp(verdict.getTimestamp())
-            .addAllFallbackIndexes(verdict.getFallbackIndexesList())
-            .build()
-        : null;
+    return claim.setOrigin(origin > claim.getTimestamp() ? origin : 0).build();
+  }
+
+  /** Returns the claim with which {@code transaction} got {@code verdict}, or an empty one. */
+  public static Claim getStoredClaim(Transaction transaction, Verdict verdict) {
+    return verdict.hasReceipt() ? convertReceipt(transaction, verdict) : verdict.getClaim();
   }
 
   private static Claim convertReceipt(Transaction transaction, Verdict verdict) {

@@ -3,6 +3,7 @@ package io.nomadtree.server.commit;
 import io.nomadtree.core.Claims;
 import io.nomadtree.core.Placeholders;
 import io.nomadtree.protocol.Claim;
+import io.nomadtree.protocol.EpochOrigin;
 import io.nomadtree.protocol.Resolve;
 import io.nomadtree.protocol.Stamp;
 import io.nomadtree.protocol.Transaction;
@@ -15,7 +16,6 @@ import io.nomadtree.server.validation.Failure;
 import io.nomadtree.server.validation.MissingFact;
 import io.nomadtree.server.validation.RecoveredWork;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -52,7 +52,8 @@ record ClaimResolver(UploadContext upload, Chain chain, ResolutionTracker resolu
       return inheritClaim(queued, waiting);
     }
     if (presented != null && claimsCommit) {
-      return createOwn(limitClaim(presented, queued), presented.getTimestamp());
+      return createOwn(
+          limitClaim(presented, queued), Math.max(presented.getTimestamp(), presented.getOrigin()));
     }
     if (hasFailed || (presented == null && !upload.epochs().isCurrent(envelope.getEpoch()))) {
       return createUnclaimed(envelope);
@@ -72,7 +73,23 @@ record ClaimResolver(UploadContext upload, Chain chain, ResolutionTracker resolu
         epochs.isCurrent(envelope.getEpoch())
             ? epochs.getRestoredTimestamp()
             : epochs.getSharedThrough(envelope.getEpoch());
-    return createOwn(createClaimAbove(Math.max(cut, envelope.getBase())), envelope.getBase());
+    long base = Math.min(envelope.getBase(), findLaterStart(envelope.getEpoch()));
+    return createOwn(createClaimAbove(Math.max(cut, base)), envelope.getBase());
+  }
+
+  /**
+   * Returns the lowest first timestamp of the ended epochs that the store has seen after {@code
+   * epoch}. Its work can have committed there, also below its base.
+   */
+  private long findLaterStart(int epoch) {
+    return upload.request().getEpochOriginsList().reversed().stream()
+        .takeWhile(origin -> origin.getEpoch() != epoch)
+        .filter(
+            origin ->
+                origin.getFirstTimestamp() != 0 && !upload.epochs().isCurrent(origin.getEpoch()))
+        .mapToLong(EpochOrigin::getFirstTimestamp)
+        .min()
+        .orElse(Long.MAX_VALUE);
   }
 
   /** The verdict stores the claim, which must so be no larger than its transaction. */
@@ -92,7 +109,7 @@ record ClaimResolver(UploadContext upload, Chain chain, ResolutionTracker resolu
   private Result createOwn(Claim claim, long origin) {
     Chain.Link link = chain.getCurrent();
     Stamp stamp = createStamp(link.envelope, link.timestamp, origin);
-    return new Result(createWork(link.envelope, claim, stamp), null);
+    return new Result(createWork(link.envelope, claim, stamp, 0), null);
   }
 
   private static Stamp createStamp(Transaction envelope, long verdictTimestamp, long origin) {
@@ -103,15 +120,25 @@ record ClaimResolver(UploadContext upload, Chain chain, ResolutionTracker resolu
         .build();
   }
 
-  private RecoveredWork createWork(Transaction envelope, Claim claim, Stamp stamp) {
-    return RecoveredWork.create(
-        claim, stamp, envelope.getEpoch(), upload.epochs(), upload.request().getIsExactOrder());
+  /** {@code storedCut} replaces the cut of an epoch that neither cluster nor upload knows. */
+  private RecoveredWork createWork(Transaction envelope, Claim claim, Stamp stamp, long storedCut) {
+    Epochs epochs = upload.epochs();
+    long cut;
+    if (envelope.getEpoch() == epochs.getCurrent()) {
+      cut = epochs.findCutBelow(claim.getTimestamp());
+    } else {
+      // Work that was made before its store's first sync has no epoch. No stamp is at or below the
+      // lowest cut.
+      long shared = envelope.getEpoch() == 0 ? 0 : epochs.getSharedThrough(envelope.getEpoch());
+      cut = Math.max(shared == 0 ? storedCut : shared, epochs.findCutBelow(0));
+    }
+    return new RecoveredWork(claim, stamp, cut, upload.request().getIsExactOrder());
   }
 
   private Result inheritClaim(QueuedTransaction retry, TransactionFact waiting) {
     Transaction envelope = waiting.getEnvelope();
     Verdict verdict = waiting.getVerdict();
-    Claim claim = Objects.requireNonNull(Claims.findClaim(envelope, verdict));
+    Claim claim = Claims.getStoredClaim(envelope, verdict);
     // A verdict from before 0.4.0 has no stamp.
     Stamp stamp =
         verdict.hasStamp()
@@ -121,8 +148,9 @@ record ClaimResolver(UploadContext upload, Chain chain, ResolutionTracker resolu
                 verdict.getTimestamp(),
                 Math.max(claim.getTimestamp(), envelope.getBase()));
     long cut = upload.epochs().getSharedThrough(verdict.getEpoch());
+    // The server can have retried the work anywhere in the lost history.
     Claim.Builder inherited =
-        claim.getTimestamp() == 0 && cut != Epochs.UNLIMITED
+        cut != Epochs.UNLIMITED && (claim.getTimestamp() == 0 || claim.getTimestamp() > cut)
             ? createClaimAbove(cut).toBuilder()
             : claim.toBuilder().clearFallbackIndexes();
     // Only its device has the operations of a placeholder.
@@ -131,7 +159,8 @@ record ClaimResolver(UploadContext upload, Chain chain, ResolutionTracker resolu
             ? null
             : matchOperations(
                 retry, waiting, Set.copyOf(claim.getFallbackIndexesList()), inherited);
-    return new Result(createWork(envelope, inherited.build(), stamp), amendment);
+    return new Result(
+        createWork(envelope, inherited.build(), stamp, Math.min(verdict.getCut(), cut)), amendment);
   }
 
   /**

@@ -214,6 +214,9 @@ final class Evaluator {
     if (chain.getEffectiveBase() < transaction.getBase()) {
       verdict.setEffectiveBase(chain.getEffectiveBase());
     }
+    if (hasOwnClaim() && !upload.epochs().isCurrent(transaction.getEpoch())) {
+      verdict.setCut(upload.epochs().getSharedThrough(transaction.getEpoch()));
+    }
     tree.rollBack();
     guards.addDependencies(verdict);
     // This verdict changes what a concurrent resolve of the transaction has read.
@@ -235,12 +238,15 @@ final class Evaluator {
         isConflictHidden);
   }
 
+  private boolean hasOwnClaim() {
+    RecoveredWork recovered = chain.getRecoveredWork();
+    return recovered != null && recovered.stamp().getSequence() == chain.getCurrent().timestamp;
+  }
+
   private ResolutionTracker.@Nullable WaitingRetry recordWaitingRetry() {
     RecoveredWork recovered = chain.getRecoveredWork();
-    boolean hasOwnClaim =
-        recovered != null && recovered.stamp().getSequence() == chain.getCurrent().timestamp;
     try {
-      return recovered != null && hasOwnClaim ? resolutions.recordWaitingRetry(recovered) : null;
+      return recovered != null && hasOwnClaim() ? resolutions.recordWaitingRetry(recovered) : null;
     } catch (MissingFact _) {
       // It causes another round.
       return null;

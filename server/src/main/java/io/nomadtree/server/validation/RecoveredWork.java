@@ -3,7 +3,6 @@ package io.nomadtree.server.validation;
 import io.nomadtree.protocol.Claim;
 import io.nomadtree.protocol.Stamp;
 import io.nomadtree.protocol.Verdict;
-import io.nomadtree.server.shard.Epochs;
 import io.nomadtree.server.tree.Writer;
 import java.util.LinkedHashSet;
 import java.util.Set;
@@ -13,26 +12,15 @@ import java.util.Set;
  * docs/concepts/validation.md.
  *
  * @param claim its fallback indexes are those of this transaction
- * @param successorBound no successor has committed at or below this timestamp
+ * @param cut the last timestamp that the current history shares with that of its author
  * @param isExactOrder whether a restore replays it after all surviving work that preceded it
  */
-public record RecoveredWork(Claim claim, Stamp stamp, long successorBound, boolean isExactOrder) {
+public record RecoveredWork(Claim claim, Stamp stamp, long cut, boolean isExactOrder) {
 
-  /** {@code epoch} is that of the transaction which got {@code stamp}. */
-  public static RecoveredWork create(
-      Claim claim, Stamp stamp, int epoch, Epochs epochs, boolean isExactOrder) {
-    long bound = stamp.getSequence();
+  /** Returns a timestamp at or below which no successor has committed. */
+  long getSuccessorBound() {
     // In the exact order, each write so far had also preceded this work when it last committed.
-    if (claim.getTimestamp() != 0 && !isExactOrder) {
-      // Work that was made before its store's first sync has no epoch. An unknown epoch shares
-      // nothing, but no stamp is at or below the lowest cut.
-      long cut =
-          epochs.isCurrent(epoch)
-              ? epochs.findCutBelow(claim.getTimestamp())
-              : Math.max(epochs.getSharedThrough(epoch), epochs.findCutBelow(0));
-      bound = Math.min(bound, cut);
-    }
-    return new RecoveredWork(claim, stamp, bound, isExactOrder);
+    return isResend() && !isExactOrder ? Math.min(stamp.getSequence(), cut) : stamp.getSequence();
   }
 
   public boolean isResend() {

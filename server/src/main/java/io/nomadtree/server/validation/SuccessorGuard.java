@@ -190,7 +190,7 @@ record SuccessorGuard(
 
   /** The author of an operation that is not replayed has seen the writes up to the base. */
   private long getSince() {
-    long bound = Objects.requireNonNull(chain.getRecoveredWork()).successorBound();
+    long bound = Objects.requireNonNull(chain.getRecoveredWork()).getSuccessorBound();
     return chain.getCurrentOperation().isReplayed() ? bound : Math.max(bound, chain.getBase());
   }
 }
