@@ -110,6 +110,15 @@ A model's reading of the rule left four suspicions. Each became a script in `Wai
 Writing the migrated marker under the resolution's key would have saved a key space, but without the lock it could replace a resolution, and the work could commit twice.
 Markers in an append-only key space would replace both special cases, and also cover a marker that another marker replaces during a backup. That changes the archive's log and was not built.
 
+Two gaps remained, and a script reproduced each.
+
+| Gap | Fix | Rejected |
+|---|---|---|
+| A retry overtakes the background migration | An upload with a retry waits until all shards have sent their links. Only the root's shard asks them all, and each shard logs the answer, so a later retry needs no other shard | Holding all uploads: a shard that is down after a restore would stop the whole fleet. `UNAVAILABLE` from the evaluator: it fails the first retries after every restore |
+| A second marker replaces the first during a backup | A verdict that replaces or deletes a record keeps the old one under its own timestamp. A backup reads the record as it was at its timestamp. This also keeps a dismissal that a resend undoes during the backup | A list of earlier markers in the record: a device could make it grow without limit. Deriving all markers again after a restore: the retry's shard cannot tell whether its author may resolve the work |
+
+The second gap needs two retries that each committed in a lost history, and so two restores. Any other retry inherits the claim and writes no marker.
+
 **A lost reply.** The store uploads the same bytes whether its request or the reply was lost, so the server must give both one verdict, and that is right for the lost request.
 A later `set`, delete or edit that observed the write lacks its observation, waits, and commits behind it. A `max`, a consent, or a write whose observed value matches by chance commits first:
 `add -1` and then `max 40` give 39 instead of 40. No fact is overwritten unseen, and nothing commits twice. A durable flag for "was sent" does not help. Each device that tries to sync during the outage would set it,

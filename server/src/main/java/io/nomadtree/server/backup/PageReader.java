@@ -22,6 +22,7 @@ import io.nomadtree.server.shard.Epochs;
 import io.nomadtree.server.shard.ShardKeys;
 import io.nomadtree.server.shard.TransactionStore;
 import io.nomadtree.server.storage.KeyBuilder;
+import io.nomadtree.server.storage.KeySpace;
 import io.nomadtree.server.storage.KeyValueStore;
 import io.nomadtree.server.storage.Messages;
 import io.nomadtree.server.storage.RangeCursor;
@@ -90,7 +91,9 @@ public final class PageReader {
           List.of(
               Span.ofPrefix(
                   ShardKeys.TransactionIndex.ALL.getPrefix(""), (_, value) -> copyChunk(value)),
-              createRangeSpan(ShardKeys.getResolutionPrefix(), this::copyWaitingMarker));
+              createRangeSpan(
+                  ShardKeys.getResolutionPrefix(), (_, value) -> copyWaitingMarker(value)),
+              createRangeSpan(KeySpace.REPLACED_RESOLUTIONS.getPrefix(), this::copyReplacedMarker));
       case SETTINGS ->
           List.of(
               Span.ofPrefix(
@@ -193,16 +196,22 @@ public final class PageReader {
       Resolution resolution =
           verdict.getStatus() == VerdictStatus.COMMITTED
               ? null
-              : transactions.loadResolution(verdict.getTransaction());
+              : transactions.loadResolutionRecord(verdict.getTransaction(), timestamp);
       if (resolution != null && isResolved(resolution)) {
-        copy.addResolutions(resolution);
+        copy.addResolutions(resolution.toBuilder().clearWaitingAttempt().clearWaitingVerdict());
       }
     }
     page.addRecords(BackupRecord.newBuilder().setPlacementKey(homeKey).setChunk(copy));
   }
 
+  private void copyReplacedMarker(byte[] key, byte[] value) {
+    if (ByteBuffer.wrap(key).getLong(key.length - Long.BYTES) > timestamp) {
+      copyWaitingMarker(value);
+    }
+  }
+
   /** No chunk can carry a marker, because its first attempt need not have been resent yet. */
-  private void copyWaitingMarker(byte[] key, byte[] value) {
+  private void copyWaitingMarker(byte[] value) {
     Resolution record = Messages.parse(Resolution.parser(), value);
     if (record.hasWaitingVerdict()
         && record.getWaitingVerdict().getTimestamp() <= timestamp
@@ -210,7 +219,8 @@ public final class PageReader {
       Resolution marker =
           record.toBuilder().clearResolvedBy().clearDismissed().clearRedirects().build();
       page.addRecords(
-          BackupFormat.createEntryRecord(key, marker.toByteString())
+          BackupFormat.createEntryRecord(
+                  ShardKeys.getResolutionKey(marker.getTransaction()), marker.toByteString())
               .setPlacementKey(marker.getTransaction().getHomeKey()));
     }
   }

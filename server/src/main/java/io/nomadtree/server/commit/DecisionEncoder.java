@@ -1,8 +1,10 @@
 package io.nomadtree.server.commit;
 
 import com.google.protobuf.ByteString;
+import io.nomadtree.protocol.Resolution;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.TransactionId;
+import io.nomadtree.protocol.Verdict;
 import io.nomadtree.protocol.VerdictStatus;
 import io.nomadtree.server.proto.AttemptKey;
 import io.nomadtree.server.proto.Decision;
@@ -122,7 +124,7 @@ final class DecisionEncoder {
     for (Evaluator.Outcome outcome : outcomes) {
       transactions.add(outcome.queued().getEnvelope());
       if (context.epochs().isRestored()) {
-        removeDisplaced(outcome.verdict().getTransaction());
+        removeDisplaced(outcome.verdict());
       }
       StoredTransaction.Builder stored =
           StoredTransaction.newBuilder()
@@ -146,10 +148,17 @@ final class DecisionEncoder {
     WaitingIndex.addEntries(homeWrites, decided);
   }
 
-  /** Takes a failed transaction that loses {@code id} to a resend out of the inbox. */
-  private void removeDisplaced(TransactionId id) {
+  /**
+   * Takes a failed transaction that loses its ID to the resend of {@code verdict} out of the inbox.
+   */
+  private void removeDisplaced(Verdict verdict) {
+    TransactionId id = verdict.getTransaction();
     TransactionLocation location = context.loadLocation(id.getNonce());
     if (location != null && location.getFailureTimestamp() != 0) {
+      Resolution record = context.loadResolutionRecord(id);
+      if (record != null) {
+        TransactionIndexer.addReplacedRecord(homeWrites, record, verdict.getTimestamp());
+      }
       ShardState.addDelete(homeWrites, ShardKeys.getResolutionKey(id));
       ShardState.addDelete(
           homeWrites,

@@ -117,6 +117,10 @@ record UploadContext(
     return oldest == null ? 0 : TransactionHeads.parseHead(oldest).getStoreSecret();
   }
 
+  @Nullable Resolution loadResolutionRecord(TransactionId id) {
+    return transactions.loadResolutionRecord(id);
+  }
+
   /** Returns null if it is not resolved. Another subject does not learn who resolved it, or how. */
   @Nullable Resolution loadResolution(long nonce) {
     TransactionId firstAttempt = transactions.loadFirstAttempt(createId(nonce));

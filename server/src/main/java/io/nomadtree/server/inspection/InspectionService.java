@@ -60,6 +60,7 @@ public final class InspectionService {
   private final ConsumerRegistry consumers;
   private final ChangePublisher changes;
   private final IdempotencySecret idempotencySecret;
+  private final RetryLinkMigration retryLinks;
 
   public InspectionService(
       Leadership leadership,
@@ -67,7 +68,9 @@ public final class InspectionService {
       Coordinator coordinator,
       ShardRouter router,
       MemoryBudget budget,
+      RetryLinkMigration retryLinks,
       BooleanSupplier awaitsRestore) {
+    this.retryLinks = retryLinks;
     this.awaitsRestore = awaitsRestore;
     this.leadership = leadership;
     this.gate = gate;
@@ -108,8 +111,9 @@ public final class InspectionService {
                           .setIdempotencySecret(secret)
                           .setMayHaveLegacyIds(
                               LegacyTransactionIds.mayExist(leadership.getState())));
-      case RETRY_LINK ->
-          RetryLinkMigration.storeLink(leadership, request.getRetryLink()).thenApply(_ -> response);
+      case RETRY_LINK -> retryLinks.storeLink(request.getRetryLink()).thenApply(_ -> response);
+      case AWAIT_WAITING_LINKS ->
+          retryLinks.awaitWaitingLinks(request.getAwaitWaitingLinks()).thenApply(_ -> response);
       case HISTORY -> {
         HistoryQuery query = request.getHistory();
         yield readVersions(

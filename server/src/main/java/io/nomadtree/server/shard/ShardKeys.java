@@ -44,6 +44,8 @@ import java.nio.charset.StandardCharsets;
  * 51 position                   ArchiveEntry
  * 52 home nonce timestamp      Resolution, the marker of a waiting retry; see WaitingRetryLinks
  * 53                            empty: the shard has sent those of its own retries
+ * 54                            empty: all shards have sent them; see RetryLinkMigration
+ * 55 home nonce timestamp      the Resolution that the verdict at timestamp has replaced or deleted
  * 60                            StoredLeases
  * </pre>
  */
@@ -174,6 +176,22 @@ public final class ShardKeys {
 
   public static byte[] getWaitingLinksCompleteKey() {
     return KeySpace.WAITING_LINKS_COMPLETE.getPrefix();
+  }
+
+  public static byte[] getWaitingLinksReceivedKey() {
+    return KeySpace.WAITING_LINKS_RECEIVED.getPrefix();
+  }
+
+  static byte[] getReplacedResolutionPrefix(TransactionId id) {
+    return KeySpace.REPLACED_RESOLUTIONS
+        .startKey()
+        .addLong(id.getHomeKey())
+        .addLong(id.getNonce())
+        .build();
+  }
+
+  static byte[] getReplacedResolutionKey(TransactionId id, long timestamp) {
+    return new KeyBuilder(getReplacedResolutionPrefix(id)).addLong(timestamp).build();
   }
 
   public static byte[] getNoLegacyIdsKey() {

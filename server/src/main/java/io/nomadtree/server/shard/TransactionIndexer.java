@@ -79,6 +79,10 @@ public final class TransactionIndexer {
   public static void addFailedResend(
       ShardWrites.Builder writes, Resolution marker, TransactionFact firstAttempt) {
     ShardState.addPut(writes, ShardKeys.getResolutionKey(marker.getTransaction()), marker);
+    if (firstAttempt.hasResolution()) {
+      addReplacedRecord(
+          writes, firstAttempt.getResolution(), marker.getWaitingVerdict().getTimestamp());
+    }
     byte[] key =
         ShardKeys.TransactionIndex.UNRESOLVED.getKey("", firstAttempt.getVerdict().getTimestamp());
     // Deletes apply after puts, so that of a dismissal in the same chunk has to go.
@@ -90,6 +94,13 @@ public final class TransactionIndexer {
       ShardState.addPut(
           writes, key, Messages.parse(TransactionLocation.parser(), firstAttempt.getLocation()));
     }
+  }
+
+  /** Keeps {@code record} for a running backup whose timestamp is below {@code timestamp}. */
+  public static void addReplacedRecord(
+      ShardWrites.Builder writes, Resolution record, long timestamp) {
+    ShardState.addPut(
+        writes, ShardKeys.getReplacedResolutionKey(record.getTransaction(), timestamp), record);
   }
 
   /** Stores {@code location} under the transaction's ID, and in each index that lists it. */

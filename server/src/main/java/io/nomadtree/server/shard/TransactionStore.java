@@ -263,6 +263,21 @@ public final class TransactionStore {
         : null;
   }
 
+  /**
+   * Returns the stored record of {@code id} as it was at {@code timestamp}, or null. The caller
+   * removes a marker or a resolution that has been added to it since.
+   */
+  public @Nullable Resolution loadResolutionRecord(TransactionId id, long timestamp) {
+    // This order of the reads also finds a record that is replaced between them.
+    Resolution current = Messages.load(Resolution.parser(), store, ShardKeys.getResolutionKey(id));
+    try (RangeCursor cursor = new RangeCursor(store)) {
+      cursor.seek(ShardKeys.getReplacedResolutionKey(id, timestamp + 1));
+      return cursor.isWithin(ShardKeys.getReplacedResolutionPrefix(id))
+          ? cursor.parseValue(Resolution.parser())
+          : current;
+    }
+  }
+
   /** Returns the resolution, the marker of a waiting retry, or null. */
   public @Nullable Resolution loadResolutionRecord(TransactionId id) {
     Resolution record = Messages.load(Resolution.parser(), store, ShardKeys.getResolutionKey(id));

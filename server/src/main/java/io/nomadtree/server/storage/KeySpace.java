@@ -57,6 +57,9 @@ public enum KeySpace {
   ARCHIVE_QUEUE(51, KEPT, OMITTED, TRANSIENT),
   WAITING_LINKS(52, BY_RANGE, OMITTED, NO_VALUES),
   WAITING_LINKS_COMPLETE(53, KEPT, OMITTED, NO_VALUES),
+  WAITING_LINKS_RECEIVED(54, KEPT, OMITTED, NO_VALUES),
+  /** A backup reads them to copy {@link #RESOLUTIONS} as they were at its timestamp. */
+  REPLACED_RESOLUTIONS(55, BY_RANGE, OMITTED, NO_VALUES),
   READ_LEASES(60, KEPT, OMITTED, NO_VALUES);
 
   /** How each half of a split, which begins as a full copy, deletes the other half's keys. */

@@ -87,6 +87,7 @@ final class ShardLeader {
   private final BackupService backups;
   private final ShardArchiver archiver;
   private final RetryService retries;
+  private final RetryLinkMigration retryLinks;
   private final ShardMeter meter;
   private final Splitter splitter;
 
@@ -122,16 +123,17 @@ final class ShardLeader {
             shared.archive,
             shared.archiveMemory,
             backups::awaitsRestore);
+    retryLinks = new RetryLinkMigration(leadership, router, backups::awaitsRestore);
     inspection =
         new InspectionService(
-            leadership, gate, coordinator, router, readMemory, backups::awaitsRestore);
+            leadership, gate, coordinator, router, readMemory, retryLinks, backups::awaitsRestore);
     retries = new RetryService(leadership, router, shared.clock);
     meter = new ShardMeter(leadership);
     if (!backups.awaitsRestore()) {
       new LogPreloader(leadership).start();
     }
     splitter = new Splitter(leadership, router, coordinator, participant, this::handle);
-    RetryLinkMigration.start(leadership, router, backups::awaitsRestore);
+    retryLinks.start();
     if (leadership.getShardId() == router.getShardId(NodeId.ROOT)) {
       if (!backups.awaitsRestore()) {
         LegacyTransactionIds.storeMarkerIfProven(leadership);
@@ -159,9 +161,18 @@ final class ShardLeader {
 
   /** The future can complete on any thread, and need not complete once the term has ended. */
   CompletableFuture<ShardResponse> admit(ShardRequest request) {
-    return request.hasUpload()
-        ? admitWhenTimeIsKnown(request, MAX_TIME_WAIT_MILLIS).thenCompose(this::awaitVerdictDates)
-        : splitter.admit(request);
+    if (!request.hasUpload()) {
+      return splitter.admit(request);
+    }
+    CompletableFuture<ShardResponse> response =
+        retryLinks.mustPrecede(request.getUpload())
+            ? retryLinks
+                .awaitWaitingLinks(/* ofAllShards= */ true)
+                .thenComposeAsync(
+                    _ -> admitWhenTimeIsKnown(request, MAX_TIME_WAIT_MILLIS),
+                    leadership.getExecutor())
+            : admitWhenTimeIsKnown(request, MAX_TIME_WAIT_MILLIS);
+    return response.thenCompose(this::awaitVerdictDates);
   }
 
   /**

@@ -91,27 +91,80 @@ class WaitingRetryScriptTest extends ScriptedTestBase {
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3})
   void retryThatWaitedBeforeTheUpgradePassesOnItsClaim(int homeShardId) {
-    SimulatedDevice clerk = addDeviceOnShard(homeShardId);
-    SimulatedDevice depot = addDevice(Principal.createAdministrator("depot"));
+    WaitingSale sale = createWaitingSale(homeShardId, refuseSale());
+
+    restoreBackup(convertToRelease3(createBackup()));
+    simulation.runFor(MAX_BACKOFF_MILLIS);
+
+    assertThat(listLatestAttempts()).containsExactly(sale.retry());
+    assertRetryConflicts(sale);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void retryDirectlyAfterTheUpgradeInheritsTheClaim(int homeShardId) {
+    WaitingSale sale = createWaitingSale(homeShardId, refuseSale());
+
+    restoreBackup(convertToRelease3(createBackup()));
+
+    assertRetryConflicts(sale);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void backupKeepsARetryThatAnotherReplacesWhileItRuns(int homeShardId) {
+    SimulatedDevice auditor = addDevice(Principal.createAdministrator("auditor"));
+    TransactionId refused = refuseSale();
+    BackupOperator.Backup withRefusal = createBackup();
+    TransactionId second = commitRetry(auditor, refused);
+    restoreBackup(withRefusal);
+    WaitingSale sale = createWaitingSale(homeShardId, refused);
+    Runnable resendSecondRetry =
+        () -> {
+          sync(auditor);
+          assertThat(listLatestAttempts()).containsExactly(second);
+        };
+
+    restoreBackup(
+        new BackupOperator(simulation, cluster).createBackup(() -> {}, resendSecondRetry));
+
+    assertThat(listLatestAttempts()).containsExactly(sale.retry());
+    assertRetryConflicts(sale);
+  }
+
+  /** The resent {@code retry} of {@code firstAttempt} waits, and {@code restock} succeeded it. */
+  private record WaitingSale(
+      TransactionId firstAttempt, TransactionId retry, TransactionId restock) {}
+
+  private TransactionId refuseSale() {
     commit(office, tx -> tx.add(bolt, "stock", -10));
     TransactionId sale = queue(tx -> tx.add(bolt, "stock", -10, Bounds.atLeast(0)));
     sync(rep);
+    return sale;
+  }
+
+  /** The retry depends on the delivery of a device that never syncs again. */
+  private TransactionId commitRetry(SimulatedDevice device, TransactionId sale) {
+    commit(addDevice(Principal.createAdministrator("depot")), tx -> tx.add(bolt, "stock", 10));
+    TransactionId retry = device.getDevice().retry(createRetry(sale)).getFirst().id();
+    syncInOrder(device, office);
+    return retry;
+  }
+
+  private WaitingSale createWaitingSale(int homeShardId, TransactionId sale) {
+    SimulatedDevice clerk = addDeviceOnShard(homeShardId);
     BackupOperator.Backup withRefusal = createBackup();
-    commit(depot, tx -> tx.add(bolt, "stock", 10));
-    TransactionId retry = clerk.getDevice().retry(createRetry(sale)).getFirst().id();
-    syncInOrder(clerk, office);
+    TransactionId retry = commitRetry(clerk, sale);
     TransactionId restock = commit(office, tx -> tx.max(bolt, "stock", 40));
     restoreAndSyncInOrder(withRefusal, clerk);
-    BackupOperator.Backup backup = createBackup();
+    return new WaitingSale(sale, retry, restock);
+  }
 
-    restoreBackup(convertToRelease3(backup));
-    simulation.runFor(MAX_BACKOFF_MILLIS);
-
-    assertThat(listLatestAttempts()).containsExactly(retry);
+  private void assertRetryConflicts(WaitingSale sale) {
     syncInOrder(office, rep);
-    Verdict verdict = getVerdict(queueRetry(createRetry(sale)));
+    Verdict verdict = getVerdict(queueRetry(createRetry(sale.firstAttempt())));
     assertThat(verdict.getGuardFailure()).isEqualTo(GuardFailure.SUCCESSOR_CONFLICT);
-    assertThat(verdict.getConflict().getTransaction()).isEqualTo(restock);
+    assertThat(verdict.getConflict().getTransaction()).isEqualTo(sale.restock());
   }
 
   /** Returns {@code backup} without markers, and with receipts in place of claims and stamps. */
