@@ -1,5 +1,8 @@
 package io.nomadtree.simulator.checker;
 
+import java.util.EnumMap;
+import java.util.LinkedHashMap;
+import java.util.Collections;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +24,25 @@ public record CheckResult(
     long undecidedCount,
     long unconfirmedCount,
     Map<String, Long> counts) {
+
+  /** Returns the result of a history whose parts have {@code results}. */
+  static CheckResult combine(List<CheckResult> results) {
+    Map<Promise, Long> violationCounts = new EnumMap<>(Promise.class);
+    Map<String, Long> counts = new LinkedHashMap<>();
+    for (CheckResult result : results) {
+      result.violationCounts.forEach((key, count) -> violationCounts.merge(key, count, Long::sum));
+      result.counts.forEach((key, count) -> counts.merge(key, count, Long::sum));
+    }
+    return new CheckResult(
+        Collections.unmodifiableMap(violationCounts),
+        results.stream()
+            .flatMap(result -> result.violations.stream())
+            .limit(Findings.MAX_LISTED_VIOLATION_COUNT)
+            .toList(),
+        results.stream().mapToLong(CheckResult::undecidedCount).sum(),
+        results.stream().mapToLong(CheckResult::unconfirmedCount).sum(),
+        Collections.unmodifiableMap(counts));
+  }
 
   public long violationCount() {
     return violationCounts.values().stream().mapToLong(Long::longValue).sum();

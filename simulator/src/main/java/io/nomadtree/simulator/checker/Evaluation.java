@@ -81,15 +81,20 @@ final class Evaluation {
   /** The named node that has ended or is missing, if that is the failure. */
   private @Nullable ByteString unavailableId;
 
-  private Evaluation(ModelTree tree, Chain chain) {
+  private Evaluation(ModelTree tree, Chain chain, Operation operation) {
     this.tree = tree;
     this.chain = chain;
-    this.operation = chain.getOperation();
+    this.operation = operation;
   }
 
   /** Evaluates the next operation of {@code chain}, which is well-formed. */
   static Evaluation evaluate(ModelTree tree, Chain chain) {
-    Evaluation evaluation = new Evaluation(tree, chain);
+    return evaluate(tree, chain, chain.getOperation());
+  }
+
+  /** Evaluates {@code operation} instead of the next operation of {@code chain}. */
+  static Evaluation evaluate(ModelTree tree, Chain chain, Operation operation) {
+    Evaluation evaluation = new Evaluation(tree, chain, operation);
     try {
       evaluation.outcome = evaluation.createOutcome(evaluation.evaluateGuard());
     } catch (InapplicableException _) {

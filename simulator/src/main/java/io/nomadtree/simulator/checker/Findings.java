@@ -42,7 +42,7 @@ final class Findings {
     }
   }
 
-  private static final int MAX_LISTED_VIOLATION_COUNT = 100;
+  static final int MAX_LISTED_VIOLATION_COUNT = 100;
 
   private final Map<Counter, Long> counts = new EnumMap<>(Counter.class);
   private final Map<Promise, Long> violationCounts = new EnumMap<>(Promise.class);

@@ -29,16 +29,22 @@ public final class HistoryChecker {
   public static CheckResult check(List<HistoryEvent> events) {
     HistoryChecker checker = new HistoryChecker();
     events.forEach(checker.createCollector());
-    return checker.runChecks();
+    return checker.runChecks(List.of());
   }
 
   /** Checks the files of all processes of one run, in any order. */
   public static CheckResult checkFiles(List<Path> files) throws IOException {
+    return readFiles(files, _ -> {}).runChecks(List.of());
+  }
+
+  /** Returns a checker with the events of {@code files}, which it also passes to the listener. */
+  static HistoryChecker readFiles(List<Path> files, Consumer<HistoryEvent> listener)
+      throws IOException {
     HistoryChecker checker = new HistoryChecker();
     for (Path file : files) {
-      HistoryFile.readEvents(file, checker.createCollector());
+      HistoryFile.readEvents(file, checker.createCollector().andThen(listener));
     }
-    return checker.runChecks();
+    return checker;
   }
 
   /** Returns a consumer for the events of one recorder. */
@@ -60,28 +66,41 @@ public final class HistoryChecker {
     return events;
   }
 
-  private CheckResult runChecks() {
+  /** Returns the index of the last epoch, and checks nothing. The checker is then empty. */
+  HistoryIndex loadLastEpoch() {
+    return loadEpoch(epochs.listEpochs().getLast(), new Findings());
+  }
+
+  /**
+   * Runs all checks. The checker is then empty.
+   *
+   * @param foreignCommits for a part of a history, the commits that its model needs from the others
+   */
+  CheckResult runChecks(List<TransactionEntry> foreignCommits) {
     Findings findings = new Findings();
-    for (List<List<HistoryEvent>> lists : eventsByDevice.values()) {
-      lists.sort(Comparator.comparingLong(events -> events.getFirst().getTimeNanos()));
-    }
     List<Integer> usedEpochs = epochs.listEpochs();
     findings.addCount(Findings.Counter.RESTORES, usedEpochs.size() - 1);
     for (int epoch : usedEpochs) {
-      HistoryIndex history = new HistoryIndex(epochs, epoch);
       findings.beginEpoch();
-      eventsByDevice.forEach(
-          (deviceName, lists) -> {
-            DeviceLoader loader = new DeviceLoader(history, findings, deviceName);
-            lists.forEach(events -> events.forEach(loader::addEvent));
-            if (epoch == usedEpochs.getLast()) {
-              // The model needs the memory.
-              lists.forEach(List::clear);
-            }
-          });
-      history.addServerRetries();
-      new Replay(history, findings).run();
+      new Replay(loadEpoch(epoch, findings), findings).run(foreignCommits);
     }
     return findings.createResult();
+  }
+
+  private HistoryIndex loadEpoch(int epoch, Findings findings) {
+    HistoryIndex history = new HistoryIndex(epochs, epoch);
+    boolean isLast = epoch == epochs.listEpochs().getLast();
+    eventsByDevice.forEach(
+        (deviceName, lists) -> {
+          lists.sort(Comparator.comparingLong(events -> events.getFirst().getTimeNanos()));
+          DeviceLoader loader = new DeviceLoader(history, findings, deviceName);
+          lists.forEach(events -> events.forEach(loader::addEvent));
+          if (isLast) {
+            // The model needs the memory.
+            lists.clear();
+          }
+        });
+    history.addServerRetries();
+    return history;
   }
 }

@@ -1,5 +1,6 @@
 package io.nomadtree.simulator.checker;
 
+import java.util.HashSet;
 import io.nomadtree.protocol.CommittedOperation;
 import io.nomadtree.protocol.Resolution;
 import io.nomadtree.protocol.Transaction;
@@ -27,8 +28,12 @@ final class Replay {
     this.findings = findings;
   }
 
-  void run() {
+  /** Applies {@code foreignCommits} at their timestamps, and does not check their verdicts. */
+  void run(List<TransactionEntry> foreignCommits) {
     List<TransactionEntry> entries = listDecidedTransactions();
+    entries.addAll(foreignCommits);
+    entries.sort(Comparator.comparingLong(TransactionEntry::getTimestamp));
+    Set<TransactionEntry> foreignEntries = new HashSet<>(foreignCommits);
     List<TransactionEntry> commits =
         entries.stream().filter(TransactionEntry::isCommitted).toList();
     VerdictChecker verdictChecker =
@@ -56,6 +61,12 @@ final class Replay {
         observationChecker.checkObservation(observations.removeFirst());
       }
       Transaction transaction = entry.decodeContent();
+      if (foreignEntries.contains(entry)) {
+        Chain chain = new Chain(tree, history, entry, transaction);
+        orderChecker.checkCommit(entry, transaction);
+        freshness.observeCommit(entry, () -> ForeignCommits.applyCommit(tree, chain));
+        continue;
+      }
       entry.setHeader(transaction);
       if (transaction.hasFirstAttempt()) {
         entry.setFirstAttempt(history.findTransaction(transaction.getFirstAttempt()));
