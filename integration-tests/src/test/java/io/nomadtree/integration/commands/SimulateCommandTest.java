@@ -81,6 +81,7 @@ class SimulateCommandTest {
     assertThat(report.at("/cohorts/all/deviceCount").asInt()).isEqualTo(32);
     assertThat(report.at("/faults/0/nodeId").asInt()).isPositive();
     assertThat(report.at("/audit/lowestStock").asInt(-1)).isZero();
+    assertThat(report.at("/audit/hasExpectedRegions").asBoolean()).isTrue();
     assertThat(
             List.of(
                 "/committedCount",
@@ -94,7 +95,7 @@ class SimulateCommandTest {
                 "/audit/failedOrdersInInboxCount",
                 "/traffic/threeShardUploadShare",
                 "/traffic/contestedEditShare",
-                "/check/counts/finalSnapshotsOfWholeTree",
+                "/check/counts/snapshotReads",
                 "/check/counts/replicas"))
         .allSatisfy(key -> assertThat(report.at(key).asDouble()).as(key).isPositive());
     assertThat(ProcessHandle.current().children()).isSubsetOf(earlierChildren);

@@ -32,7 +32,8 @@ final class ForeignCommits {
       Operation operation = transaction.getOperations(index);
       BitSet parts = new BitSet();
       ModelOperations.listNamedNodes(operation).forEach(node -> parts.or(plan.getParts(node)));
-      FieldOperation.listOtherwise(operation).forEach(set -> parts.or(plan.getParts(set.getNode())));
+      FieldOperation.listOtherwise(operation)
+          .forEach(set -> parts.or(plan.getParts(set.getNode())));
       parts.clear(ownPart);
       for (int part = parts.nextSetBit(0); part >= 0; part = parts.nextSetBit(part + 1)) {
         Transaction.Builder projection =
@@ -106,7 +107,8 @@ final class ForeignCommits {
     }
     return new Outcome(
         replaceOtherwise(
-            operation, otherwise.stream().filter(set -> tree.findNode(set.getNode()) != null).toList()),
+            operation,
+            otherwise.stream().filter(set -> tree.findNode(set.getNode()) != null).toList()),
         FieldOperation.of(operation).nodeId(),
         /* runsFallback= */ true,
         /* isParentForwarded= */ false,

@@ -179,7 +179,8 @@ public final class PartitionedChecker {
                   try {
                     T result = Objects.requireNonNull(task.run(part));
                     progress.accept(
-                        "%s %d of %d parts".formatted(verb, doneCount.incrementAndGet(), files.size()));
+                        "%s %d of %d parts"
+                            .formatted(verb, doneCount.incrementAndGet(), files.size()));
                     return result;
                   } catch (IOException e) {
                     throw new UncheckedIOException(e);

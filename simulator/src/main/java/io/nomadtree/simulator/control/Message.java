@@ -3,6 +3,7 @@ package io.nomadtree.simulator.control;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.nomadtree.simulator.report.DeviceOutcome;
 import io.nomadtree.simulator.report.SyncTiming;
+import io.nomadtree.simulator.wholesale.OfficeRound;
 import io.nomadtree.simulator.workload.Workload;
 import java.util.List;
 import java.util.Map;
@@ -10,7 +11,8 @@ import java.util.Map;
 /**
  * What the coordinator and a device process tell each other. The process sends {@link Join}, and
  * then answers each of the coordinator's messages with any number of {@link Replied}, {@link
- * Synced} and {@link HistoryPart}, followed by {@link PhaseEnd} or {@link Failure}.
+ * Audited}, {@link Synced} and {@link HistoryPart}, followed by {@link PhaseEnd} or {@link
+ * Failure}.
  */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
 public sealed interface Message {
@@ -18,7 +20,7 @@ public sealed interface Message {
   record Join(String joinKey) implements Message {}
 
   /**
-   * Gives the process its share of the fleet.
+   * Gives the process its region, which it loads.
    *
    * @param caCertificate the PEM certificates to trust, or empty
    * @param tokens by subject
@@ -31,6 +33,16 @@ public sealed interface Message {
       String caCertificate,
       Map<String, String> tokens,
       int clockUncertaintyMillis)
+      implements Message {}
+
+  /** Runs the region's share of a round of the back office. */
+  record RunRound(OfficeRound round) implements Message {}
+
+  /** Reads the region back, in part also at {@code pastTimestamps}. */
+  record Audit(List<Long> pastTimestamps) implements Message {}
+
+  /** The region's lowest stock, and what its back office has done, by period and kind. */
+  record Audited(long lowestStock, Map<String, Map<String, Long>> officeCounts)
       implements Message {}
 
   /** Syncs the devices that go offline after {@code step} steps of the history. */

@@ -91,7 +91,7 @@ public final class Demo {
             .formatted(workload.cluster().nodeCount(), workload.cluster().shardCount()));
     Testbed testbed = Testbed.start(workload, workspace);
     DeviceFactory devices = testbed.createDeviceFactory(history);
-    testbed.loadTree(devices, _ -> {});
+    testbed.loadTree(devices);
     openReps(devices);
     long eveningTimestamp = reps.getFirst().getSdk().getWatermark();
     workOffline();

@@ -1,6 +1,5 @@
 package io.nomadtree.simulator.device;
 
-import com.google.protobuf.ByteString;
 import io.nomadtree.client.ServerClient;
 import io.nomadtree.protocol.FindTransactionsRequest;
 import io.nomadtree.protocol.Node;
@@ -11,13 +10,9 @@ import io.nomadtree.simulator.checker.DeviceRecorder;
 import io.nomadtree.simulator.checker.ReadRecorder;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.stream.Gatherers;
-import java.util.stream.Stream;
 
-/** An administrator whose snapshot reads are recorded for the checker. Thread-safe. */
+/** A client whose snapshot reads are recorded for the checker. Thread-safe. */
 public final class Auditor implements AutoCloseable {
-  private static final ByteString MORE_PAGES = ByteString.copyFromUtf8("more");
-
   private final ServerClient client;
   private final DeviceRecorder recorder;
 
@@ -38,25 +33,12 @@ public final class Auditor implements AutoCloseable {
     } while (!pageRequest.getPageToken().isEmpty());
   }
 
-  /**
-   * Reads {@code whole} now, and records it as one read. The children of its child {@code
-   * splitPath} are read concurrently, all at one timestamp.
-   */
-  public void readTree(
-      ReadRequest whole, String splitPath, int concurrency, Consumer<Node> consumer) {
-
-    ReadRecorder read = recorder.startRead(whole);
-    long timestamp = client.readPage(whole.toBuilder().setDepth(0).build()).getTimestamp();
-    ReadResponse lastPage = ReadResponse.newBuilder().setTimestamp(timestamp).build();
-    splitRead(whole.toBuilder().setTimestamp(timestamp).build(), splitPath)
-        .gather(Gatherers.mapConcurrent(concurrency, client::readSubtree))
-        .forEachOrdered(
-            nodes -> {
-              read.addPage(
-                  lastPage.toBuilder().addAllNodes(nodes).setNextPageToken(MORE_PAGES).build());
-              nodes.forEach(consumer);
-            });
-    read.addPage(lastPage);
+  /** Returns the names of the children of {@code path}. The read is not recorded. */
+  public List<String> listChildNames(String path) {
+    return client.readSubtree(ReadRequest.newBuilder().setPath(path).setDepth(1).build()).stream()
+        .skip(1)
+        .map(Node::getName)
+        .toList();
   }
 
   /** Returns the refused and invalid transactions that nobody has resolved. */
@@ -68,23 +50,5 @@ public final class Auditor implements AutoCloseable {
   @Override
   public void close() {
     client.close();
-  }
-
-  /** Returns reads whose results, concatenated, are that of {@code subtree}. */
-  private Stream<ReadRequest> splitRead(ReadRequest subtree, String splitPath) {
-    String prefix = subtree.getPath().equals("/") ? "/" : subtree.getPath() + "/";
-    if (!(splitPath + "/").startsWith(prefix)) {
-      return Stream.of(subtree);
-    }
-    ReadRequest below =
-        subtree.hasDepth() ? subtree.toBuilder().setDepth(subtree.getDepth() - 1).build() : subtree;
-    return Stream.concat(
-        Stream.of(subtree.toBuilder().setDepth(0).build()),
-        client.readSubtree(subtree.toBuilder().setDepth(1).build()).stream()
-            .skip(1)
-            .flatMap(
-                child ->
-                    splitRead(
-                        below.toBuilder().setPath(prefix + child.getName()).build(), splitPath)));
   }
 }

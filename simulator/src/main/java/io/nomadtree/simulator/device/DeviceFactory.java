@@ -73,7 +73,10 @@ public final class DeviceFactory {
   }
 
   public Auditor openAuditor(String name) {
-    Principal principal = Principal.createAdministrator(name);
+    return openAuditor(name, Principal.createAdministrator(name));
+  }
+
+  public Auditor openAuditor(String name, Principal principal) {
     return new Auditor(
         new ServerClient(createOptions(name, principal, createConnection())),
         history.openDevice(name, toCredentials(principal)));

@@ -93,25 +93,18 @@ public final class DeviceProcess {
       throws IOException, InterruptedException {
     Path historyFile = workspace.resolve("history");
     try (HistoryFile history = createHistory(historyFile, assignment.clockUncertaintyMillis());
-        RepGroup reps = createReps(assignment, history)) {
+        RegionDriver region = loadRegion(assignment, history)) {
       coordinator.send(new Message.PhaseEnd(0));
-      Message phase;
-      do {
-        phase = phases.take();
+      for (Message phase = phases.take();
+          !(phase instanceof Message.SendHistory);
+          phase = phases.take()) {
         double startCpuSeconds = getCpuSeconds();
-        switch (phase) {
-          case Message.GoOffline(int step) -> reps.goOffline(step);
-          case Message.WorkOffline(boolean precedesStorm) -> reps.workOffline(precedesStorm);
-          case Message.SyncAll() -> reps.syncAll();
-          case Message.StartStorm(int delayMillis) ->
-              reps.runStorm(System.nanoTime() + delayMillis * 1_000_000L, coordinator);
-          case Message.ApplyReplies() -> reps.applyReplies(coordinator);
-          case Message.SendHistory() -> sendHistory(historyFile);
-          default -> throw new IOException("unexpected " + phase.getClass().getSimpleName());
-        }
+        region.runPhase(phase);
         coordinator.send(new Message.PhaseEnd(getCpuSeconds() - startCpuSeconds));
-      } while (!(phase instanceof Message.SendHistory));
+      }
     }
+    sendHistory(historyFile);
+    coordinator.send(new Message.PhaseEnd(0));
   }
 
   /** Creates a history whose clock is comparable with those of the run's other processes. */
@@ -121,8 +114,8 @@ public final class DeviceProcess {
         : HistoryFile.create(file, Duration.ofMillis(clockUncertaintyMillis));
   }
 
-  private RepGroup createReps(Message.Assignment assignment, HistoryFile history)
-      throws IOException {
+  private RegionDriver loadRegion(Message.Assignment assignment, HistoryFile history)
+      throws IOException, InterruptedException {
     Path caFile =
         assignment.caCertificate().isEmpty()
             ? null
@@ -134,8 +127,12 @@ public final class DeviceProcess {
             caFile,
             principal -> Objects.requireNonNull(assignment.tokens().get(principal.subject())),
             assignment.workload().computeIdentitySeed());
-    return new RepGroup(
-        assignment.workload(), assignment.processIndex(), devices, workspace.resolve("stores"));
+    return new RegionDriver(
+        assignment.workload(),
+        assignment.processIndex(),
+        devices,
+        coordinator,
+        workspace.resolve("stores"));
   }
 
   private void sendHistory(Path file) throws IOException {

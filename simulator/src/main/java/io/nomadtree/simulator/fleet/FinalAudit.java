@@ -8,9 +8,8 @@ import io.nomadtree.protocol.ReadRequest;
 import io.nomadtree.protocol.Subscription;
 import io.nomadtree.simulator.device.Auditor;
 import io.nomadtree.simulator.device.Parallel;
-import io.nomadtree.simulator.plan.Distribution;
 import io.nomadtree.simulator.plan.RandomStream;
-import io.nomadtree.simulator.report.Report;
+import io.nomadtree.simulator.plan.Region;
 import io.nomadtree.simulator.report.UploadSummary.FailedOrder;
 import io.nomadtree.simulator.wholesale.TreeLayout;
 import io.nomadtree.simulator.workload.Workload;
@@ -18,62 +17,97 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.LongAccumulator;
-import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
+import java.util.stream.IntStream;
 
-/** Reads the tree and the inbox back after the storm. The checker verifies each read. */
-final class FinalAudit {
+/**
+ * Reads the tree and the inbox back after the storm. The coordinator and the regions together read
+ * every node, and the checker verifies each read.
+ *
+ * @param pastTimestamps those at which some of the subtrees are read too
+ */
+record FinalAudit(Workload workload, Auditor auditor, List<Long> pastTimestamps) {
   private static final int CONCURRENT_READ_COUNT = 16;
 
-  private FinalAudit() {}
-
-  /** Reads the whole current tree, and some of its subtrees at {@code pastTimestamps}. */
-  static Report.Audit run(
-      Workload workload, Auditor auditor, List<Long> pastTimestamps, List<FailedOrder> failedOrders)
-      throws InterruptedException {
-    LongAccumulator lowestStock = new LongAccumulator(Math::min, workload.tree().initialStock());
-    Consumer<Node> consumer = node -> accumulateStock(node, lowestStock);
+  /** Reads the warehouses and territories of {@code region}, and returns the lowest stock. */
+  long auditRegion(Region region) throws InterruptedException {
     TreeLayout layout = new TreeLayout(workload.tree());
-    auditor.readTree(
-        layout.createTreeRead(), layout.getTerritoriesPath(), CONCURRENT_READ_COUNT, consumer);
+    RandomGenerator random = RandomStream.FINAL_READS.createRandom(workload.seed(), region.index());
+    List<ReadRequest> reads = new ArrayList<>();
+    for (int warehouse : region.listIndexes(workload.tree().warehouseCount())) {
+      addReads(TreeLayout.subscribeToSubtree(layout.getWarehousePath(warehouse)), 1, random, reads);
+    }
+    for (int territory : region.listIndexes(workload.tree().territoryCount())) {
+      addReads(
+          layout.subscribeToTerritory(territory), workload.storm().pastReadShare(), random, reads);
+    }
+    LongAccumulator lowestStock = new LongAccumulator(Math::min, workload.tree().initialStock());
     Parallel.forEach(
-        planPastReads(workload, pastTimestamps),
+        reads,
         CONCURRENT_READ_COUNT,
-        request -> auditor.readSubtree(request, consumer));
+        request -> auditor.readSubtree(request, node -> accumulateStock(node, lowestStock)));
+    return lowestStock.get();
+  }
+
+  /** Reads the nodes outside the regions. */
+  void auditSharedNodes() throws InterruptedException {
+    TreeLayout layout = new TreeLayout(workload.tree());
+    RandomGenerator random = RandomStream.FINAL_READS.createRandom(workload.seed(), -1);
+    List<ReadRequest> reads = new ArrayList<>();
+    reads.add(ReadRequest.newBuilder().setPath(layout.getRootPath()).setDepth(1).build());
+    addReads(TreeLayout.subscribeToSubtree(layout.getPricesPath()), 1, random, reads);
+    addReads(TreeLayout.subscribeToSubtree(layout.getKeyAccountsPath()), 1, random, reads);
+    Parallel.forEach(reads, CONCURRENT_READ_COUNT, read -> auditor.readSubtree(read, _ -> {}));
+  }
+
+  /**
+   * Returns whether the tree has exactly the loaded warehouses and territories, so that the regions
+   * have read all of it. A recorded read of them would need every region's model.
+   */
+  boolean hasExpectedRegions() {
+    TreeLayout layout = new TreeLayout(workload.tree());
+    return hasChildren(
+            layout.getStockPath(), workload.tree().warehouseCount(), TreeLayout::getWarehouseName)
+        && hasChildren(
+            layout.getTerritoriesPath(),
+            workload.tree().territoryCount(),
+            TreeLayout::getTerritoryName);
+  }
+
+  /** Returns how many of {@code failedOrders} are in the inbox with the bytes that were sent. */
+  long countOrdersInInbox(List<FailedOrder> failedOrders) {
     Set<ByteString> inbox =
         auditor.readInbox().stream()
             .map(record -> record.getTransaction().toByteString())
             .collect(Collectors.toSet());
-    return new Report.Audit(
-        lowestStock.get(),
-        failedOrders.size(),
-        failedOrders.stream()
-            .filter(order -> inbox.contains(ByteString.copyFrom(order.transaction())))
-            .count());
+    return failedOrders.stream()
+        .filter(order -> inbox.contains(ByteString.copyFrom(order.transaction())))
+        .count();
   }
 
-  private static List<ReadRequest> planPastReads(Workload workload, List<Long> pastTimestamps) {
-    RandomGenerator random = RandomStream.FINAL_READS.createRandom(workload.seed(), 0);
-    TreeLayout layout = new TreeLayout(workload.tree());
-    List<Subscription> subtrees =
-        Stream.of(layout.getKeyAccountsPath(), layout.getPricesPath(), layout.getStockPath())
-            .map(TreeLayout::subscribeToSubtree)
-            .collect(Collectors.toCollection(ArrayList::new));
-    int territoryCount = workload.tree().territoryCount();
-    int readCount = (int) Math.ceil(workload.storm().pastReadShare() * territoryCount);
-    for (int territory : Distribution.sampleDistinct(readCount, territoryCount, random)) {
-      subtrees.add(layout.subscribeToTerritory(territory));
+  private boolean hasChildren(String path, int count, IntFunction<String> getName) {
+    return auditor
+        .listChildNames(path)
+        .equals(IntStream.range(0, count).mapToObj(getName).sorted().toList());
+  }
+
+  /** Adds a current read of {@code subtree}, and a past one with {@code pastProbability}. */
+  private void addReads(
+      Subscription subtree,
+      double pastProbability,
+      RandomGenerator random,
+      List<ReadRequest> reads) {
+    ReadRequest.Builder read = ReadRequest.newBuilder().setPath(subtree.getPath());
+    if (subtree.hasDepth()) {
+      read.setDepth(subtree.getDepth());
     }
-    List<ReadRequest> reads = new ArrayList<>();
-    for (Subscription subtree : subtrees) {
-      long timestamp = pastTimestamps.get(random.nextInt(pastTimestamps.size()));
-      ReadRequest.Builder read =
-          ReadRequest.newBuilder().setPath(subtree.getPath()).setTimestamp(timestamp);
-      reads.add((subtree.hasDepth() ? read.setDepth(subtree.getDepth()) : read).build());
+    reads.add(read.build());
+    if (random.nextDouble() < pastProbability) {
+      reads.add(
+          read.setTimestamp(pastTimestamps.get(random.nextInt(pastTimestamps.size()))).build());
     }
-    return reads;
   }
 
   private static void accumulateStock(Node node, LongAccumulator lowestStock) {

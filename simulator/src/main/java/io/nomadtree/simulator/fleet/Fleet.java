@@ -5,8 +5,11 @@ import io.nomadtree.simulator.control.ControlChannel;
 import io.nomadtree.simulator.control.Message;
 import io.nomadtree.simulator.device.Parallel;
 import io.nomadtree.simulator.plan.FleetPlan;
+import io.nomadtree.simulator.plan.Region;
 import io.nomadtree.simulator.report.DeviceOutcome;
 import io.nomadtree.simulator.report.SyncTiming;
+import io.nomadtree.simulator.wholesale.OfficeCounts;
+import io.nomadtree.simulator.wholesale.OfficeRound;
 import io.nomadtree.simulator.wholesale.TreeLayout;
 import java.io.EOFException;
 import java.io.IOException;
@@ -17,6 +20,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.DoubleAdder;
+import java.util.concurrent.atomic.LongAccumulator;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
@@ -38,8 +42,10 @@ final class Fleet {
     this.processes = processes;
   }
 
-  /** Sends each process the workload, the cluster's addresses and its devices' tokens. */
-  void assignDevices(Testbed testbed, int clockUncertaintyMillis)
+  /**
+   * Sends each process the workload, the cluster's addresses and its tokens. It loads its region.
+   */
+  void loadRegions(Testbed testbed, int clockUncertaintyMillis)
       throws IOException, InterruptedException {
     Path caFile = testbed.cluster().getEndpoint().caFile();
     String caCertificate = caFile == null ? "" : Files.readString(caFile);
@@ -53,6 +59,25 @@ final class Fleet {
                 issueTokens(testbed, index),
                 clockUncertaintyMillis),
         (_, _) -> {});
+  }
+
+  void runRound(OfficeRound round) throws InterruptedException {
+    runPhase(_ -> new Message.RunRound(round), (_, _) -> {});
+  }
+
+  /**
+   * Adds the counts of each region's back office to {@code counts}, and returns the lowest stock.
+   */
+  long auditRegions(List<Long> pastTimestamps, OfficeCounts counts) throws InterruptedException {
+    LongAccumulator lowestStock = new LongAccumulator(Math::min, Long.MAX_VALUE);
+    runPhase(
+        _ -> new Message.Audit(pastTimestamps),
+        (_, reply) -> {
+          Message.Audited audited = (Message.Audited) reply;
+          lowestStock.accumulate(audited.lowestStock());
+          counts.addAll(audited.officeCounts());
+        });
+    return lowestStock.get();
   }
 
   void goOffline(int step) throws InterruptedException {
@@ -144,7 +169,10 @@ final class Fleet {
   private static Map<String, String> issueTokens(Testbed testbed, int processIndex) {
     TreeLayout layout = new TreeLayout(testbed.workload().tree());
     return Stream.concat(
-            Stream.of(layout.getTemplatePrincipal()),
+            Stream.of(
+                layout.getTemplatePrincipal(),
+                layout.getOfficePrincipal(
+                    new Region(processIndex, testbed.workload().fleet().processCount()))),
             new FleetPlan(testbed.workload())
                 .getProfiles(processIndex).stream().map(layout::getRepPrincipal))
         .collect(Collectors.toMap(Principal::subject, testbed::issueToken));

@@ -9,7 +9,7 @@ import io.nomadtree.simulator.device.Parallel;
 import io.nomadtree.simulator.plan.DeviceProfile;
 import io.nomadtree.simulator.plan.FleetPlan;
 import io.nomadtree.simulator.wholesale.SalesModel;
-import io.nomadtree.simulator.wholesale.TreeLayout;
+import io.nomadtree.simulator.wholesale.Templates;
 import io.nomadtree.simulator.workload.Workload;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -39,13 +39,18 @@ final class RepGroup implements AutoCloseable {
    */
   private final Map<Integer, Rep> reps = new ConcurrentHashMap<>();
 
-  RepGroup(Workload workload, int processIndex, DeviceFactory devices, Path storeDirectory) {
+  RepGroup(
+      Workload workload,
+      int processIndex,
+      DeviceFactory devices,
+      Templates templates,
+      Path storeDirectory) {
     this.workload = workload;
     this.devices = devices;
     this.storeDirectory = storeDirectory;
     profiles = new FleetPlan(workload).getProfiles(processIndex);
     sales = new SalesModel(workload);
-    templates = new Templates(devices, new TreeLayout(workload.tree()), processIndex);
+    this.templates = templates;
     int maxSyncCount = workload.storm().maxConcurrentSyncCount();
     syncPermits =
         new Semaphore(

@@ -1,15 +1,21 @@
 package io.nomadtree.simulator.fleet;
 
 import io.nomadtree.simulator.checker.CheckResult;
-import io.nomadtree.simulator.checker.HistoryChecker;
 import io.nomadtree.simulator.checker.HistoryFile;
+import io.nomadtree.simulator.checker.PartitionedChecker;
 import io.nomadtree.simulator.device.Auditor;
 import io.nomadtree.simulator.device.DeviceFactory;
+import io.nomadtree.simulator.device.Parallel;
 import io.nomadtree.simulator.report.Report;
 import io.nomadtree.simulator.report.StormAnalysis;
 import io.nomadtree.simulator.report.StormResult;
 import io.nomadtree.simulator.report.SyncLog;
-import io.nomadtree.simulator.wholesale.BackOffice;
+import io.nomadtree.simulator.wholesale.OfficeCounts;
+import io.nomadtree.simulator.wholesale.OfficeRound;
+import io.nomadtree.simulator.wholesale.PriceOffice;
+import io.nomadtree.simulator.wholesale.Templates;
+import io.nomadtree.simulator.wholesale.TreeLayout;
+import io.nomadtree.simulator.wholesale.TreeLoader;
 import io.nomadtree.simulator.workload.BackOfficeSettings;
 import io.nomadtree.simulator.workload.Workload;
 import java.io.IOException;
@@ -48,7 +54,7 @@ public final class Simulation {
 
   private Report runPhases() throws IOException, InterruptedException {
     Testbed testbed = openTestbed();
-    Fleet fleet = startFleet(testbed);
+    Fleet fleet = startFleet();
     Path historyFile = workspace.resolve("coordinator.history");
     HistoryFile history =
         workspace.register(
@@ -56,11 +62,15 @@ public final class Simulation {
     DeviceFactory devices = testbed.createDeviceFactory(history);
 
     progress.startPhase("load", workload.tree().getAccountCount() + " accounts");
-    testbed.loadTree(devices, share -> progress.update(Math.round(100 * share) + "%"));
+    Templates templates = new Templates(devices, new TreeLayout(workload.tree()), "template");
+    new TreeLoader(workload, devices).loadSharedNodes(templates);
+    fleet.loadRegions(testbed, options.getClockUncertaintyMillis());
+    testbed.installRules(devices);
 
     runHook("afterLoad", options.hooks().afterLoad());
 
-    try (BackOffice office = new BackOffice(workload, devices);
+    OfficeCounts officeCounts = new OfficeCounts();
+    try (PriceOffice office = new PriceOffice(workload, devices, templates, officeCounts);
         Auditor auditor = devices.openAuditor("auditor")) {
       replayHistory(fleet, office);
       runEarlierMornings(fleet, office);
@@ -78,8 +88,15 @@ public final class Simulation {
       StormAnalysis analysis = new StormAnalysis(workload, result);
 
       progress.startPhase("audit", "reading snapshots and the inbox");
+      long lowestStock = fleet.auditRegions(office.getWatermarks(), officeCounts);
+      FinalAudit sharedAudit = new FinalAudit(workload, auditor, office.getWatermarks());
+      sharedAudit.auditSharedNodes();
       Report.Audit audit =
-          FinalAudit.run(workload, auditor, office.getWatermarks(), analysis.getFailedOrders());
+          new Report.Audit(
+              lowestStock,
+              analysis.getFailedOrders().size(),
+              sharedAudit.countOrdersInInbox(analysis.getFailedOrders()),
+              sharedAudit.hasExpectedRegions());
       int roundCountBeforeStorm =
           workload.backOffice().historyStepCount() + workload.storm().morningCount();
       int firstMissedRound = workload.storm().morningCount() > 1 ? roundCountBeforeStorm - 1 : 0;
@@ -93,13 +110,15 @@ public final class Simulation {
       progress.startPhase("check", "replaying the history on the model");
       List<Path> historyFiles = new ArrayList<>(fleet.fetchHistories(workspace));
       historyFiles.add(historyFile);
-      CheckResult check = HistoryChecker.checkFiles(historyFiles);
+      CheckResult check =
+          PartitionedChecker.checkFiles(
+              historyFiles, workspace.resolve("exchange"), progress::print);
       return analysis.createReport(
           check,
           audit,
           traffic,
           analysis.measureCommitGapMillis(getShardId),
-          office.getCounts(),
+          officeCounts.toMap(),
           progress.getSecondsByPhase());
     }
   }
@@ -129,40 +148,37 @@ public final class Simulation {
     return Testbed.start(workload, workspace);
   }
 
-  private Fleet startFleet(Testbed testbed) throws IOException, InterruptedException {
+  private Fleet startFleet() throws IOException, InterruptedException {
     DeviceProcessLauncher launcher = new DeviceProcessLauncher(workload, workspace, progress);
     SimulationOptions.RemoteDevices remote = options.remoteDevices();
-    Fleet fleet =
-        new Fleet(
-            remote == null
-                ? launcher.startLocalProcesses()
-                : launcher.awaitRemoteProcesses(remote));
-    fleet.assignDevices(testbed, options.getClockUncertaintyMillis());
-    return fleet;
+    return new Fleet(
+        remote == null ? launcher.startLocalProcesses() : launcher.awaitRemoteProcesses(remote));
   }
 
-  private void runEarlierMornings(Fleet fleet, BackOffice office) throws InterruptedException {
+  private void runEarlierMornings(Fleet fleet, PriceOffice office) throws InterruptedException {
     for (int morning = 1; morning < workload.storm().morningCount(); morning++) {
       progress.startPhase("earlierMornings", "the fleet works and syncs for morning " + morning);
       fleet.workOffline(false);
       fleet.syncAll();
       String period = "overnight-" + (morning + 1);
-      office.runRound(office.planRounds(period, workload.backOffice().overnight(), 1).getFirst());
+      runRound(fleet, office, new OfficeRound(period, workload.backOffice().overnight(), 0, 1));
     }
   }
 
-  private void replayHistory(Fleet fleet, BackOffice office) throws InterruptedException {
+  private void replayHistory(Fleet fleet, PriceOffice office) throws InterruptedException {
     BackOfficeSettings settings = workload.backOffice();
-    List<BackOffice.Round> rounds =
-        new ArrayList<>(
-            office.planRounds("history", settings.history(), settings.historyStepCount()));
-    rounds.addAll(office.planRounds("overnight", settings.overnight(), 1));
+    List<OfficeRound> rounds = OfficeRound.listHistoryRounds(workload);
     for (int step = 0; step < rounds.size(); step++) {
       String hour = "hour " + settings.historyHours() * step / settings.historyStepCount();
       progress.startPhase("lastSyncs", "devices go offline at " + hour);
       fleet.goOffline(step);
       progress.startPhase("history", "the back office works from " + hour);
-      office.runRound(rounds.get(step));
+      runRound(fleet, office, rounds.get(step));
     }
+  }
+
+  private static void runRound(Fleet fleet, PriceOffice office, OfficeRound round)
+      throws InterruptedException {
+    Parallel.runAll(List.of(() -> office.runRound(round), () -> fleet.runRound(round)));
   }
 }

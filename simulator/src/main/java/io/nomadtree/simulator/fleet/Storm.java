@@ -10,8 +10,8 @@ import io.nomadtree.simulator.report.Interval;
 import io.nomadtree.simulator.report.Report;
 import io.nomadtree.simulator.report.StormResult;
 import io.nomadtree.simulator.report.SyncTiming;
-import io.nomadtree.simulator.wholesale.BackOffice;
-import io.nomadtree.simulator.workload.BackOfficeSettings.Activity;
+import io.nomadtree.simulator.wholesale.OfficeRound;
+import io.nomadtree.simulator.wholesale.PriceOffice;
 import io.nomadtree.simulator.workload.Fault;
 import io.nomadtree.simulator.workload.Workload;
 import java.io.IOException;
@@ -30,8 +30,6 @@ import java.util.stream.IntStream;
 /** The measured phase: the fleet reconnects while the back office works and nodes fail. */
 final class Storm {
   private static final int START_DELAY_MILLIS = 1000;
-  private static final int SECONDS_PER_OFFICE_ROUND = 10;
-  private static final int MIN_OFFICE_ROUND_COUNT = 4;
 
   private final Workload workload;
   private final LocalCluster cluster;
@@ -60,14 +58,10 @@ final class Storm {
   }
 
   /** Returns when every sync and round has ended, and every failed node answers again. */
-  StormResult run(Fleet fleet, BackOffice office) throws IOException, InterruptedException {
-    int roundCount =
-        Math.max(MIN_OFFICE_ROUND_COUNT, workload.storm().seconds() / SECONDS_PER_OFFICE_ROUND);
-    List<BackOffice.Round> rounds =
-        office.planRounds("storm", workload.backOffice().storm(), roundCount);
+  StormResult run(Fleet fleet, PriceOffice office) throws IOException, InterruptedException {
     List<Parallel.Task> tasks = new ArrayList<>();
     tasks.add(() -> runFleet(fleet));
-    tasks.add(() -> runOffice(office, rounds));
+    tasks.add(() -> runOfficeRounds(workload, startNanos, office::runRound));
     tasks.add(() -> readers.runReaders(startNanos));
     tasks.add(this::showProgress);
     workload.storm().faults().forEach(fault -> tasks.add(() -> injectFault(fault)));
@@ -110,20 +104,17 @@ final class Storm {
     observer.onReply(timing);
   }
 
-  private void runOffice(BackOffice office, List<BackOffice.Round> rounds)
-      throws InterruptedException {
-    Activity midStorm = workload.backOffice().midStorm();
-    for (int index = 0; index < rounds.size(); index++) {
-      sleepUntil((double) workload.storm().seconds() * index / rounds.size());
-      if (index == rounds.size() / 2 && !midStorm.equals(Activity.NONE)) {
-        office.runRound(office.planRounds("midStorm", midStorm, 1).getFirst());
-      }
-      office.runRound(rounds.get(index));
+  /** Runs each round of the storm when it is due. {@code startNanos} is from System.nanoTime. */
+  static void runOfficeRounds(
+      Workload workload, long startNanos, Parallel.Action<OfficeRound> action) throws Exception {
+    for (OfficeRound round : OfficeRound.listStormRounds(workload)) {
+      sleepUntil(startNanos, workload.storm().seconds() * round.computeStartShare());
+      action.accept(round);
     }
   }
 
   private void injectFault(Fault fault) throws IOException, InterruptedException {
-    sleepUntil(fault.atSeconds());
+    sleepUntil(startNanos, fault.atSeconds());
     int nodeId =
         switch (fault.target()) {
           case LEADER -> cluster.findLeader(fault.id());
@@ -137,7 +128,7 @@ final class Storm {
       case STOP -> cluster.stopNode(nodeId);
     }
     try {
-      sleepUntil(startMicros / 1e6 + fault.durationSeconds());
+      sleepUntil(startNanos, startMicros / 1e6 + fault.durationSeconds());
     } finally {
       // Also after a failure of the run, because a paused node cannot be stopped gracefully.
       if (fault.action() == Fault.Action.PAUSE) {
@@ -161,7 +152,7 @@ final class Storm {
     }
   }
 
-  private void sleepUntil(double stormSeconds) throws InterruptedException {
+  private static void sleepUntil(long startNanos, double stormSeconds) throws InterruptedException {
     Thread.sleep(Duration.ofNanos(startNanos + (long) (stormSeconds * 1e9) - System.nanoTime()));
   }
 

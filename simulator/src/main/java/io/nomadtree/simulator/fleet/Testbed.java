@@ -6,14 +6,15 @@ import io.nomadtree.server.cluster.LocalCluster;
 import io.nomadtree.server.cluster.LocalClusterOptions;
 import io.nomadtree.simulator.checker.HistoryRecorder;
 import io.nomadtree.simulator.device.DeviceFactory;
+import io.nomadtree.simulator.plan.Region;
 import io.nomadtree.simulator.wholesale.RuleInstaller;
+import io.nomadtree.simulator.wholesale.Templates;
 import io.nomadtree.simulator.wholesale.TreeLayout;
 import io.nomadtree.simulator.wholesale.TreeLoader;
 import io.nomadtree.simulator.workload.Workload;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.function.DoubleConsumer;
 
 /** A running cluster, with the means to make devices for it. */
 public record Testbed(LocalCluster cluster, Workload workload) {
@@ -68,10 +69,17 @@ public record Testbed(LocalCluster cluster, Workload workload) {
         workload.computeIdentitySeed());
   }
 
-  /** Loads the tree, with its rules if the workload has them. */
-  public void loadTree(DeviceFactory devices, DoubleConsumer onProgress)
-      throws IOException, InterruptedException {
-    new TreeLoader(workload, devices).loadTree(onProgress);
+  /** Loads the whole tree in this process, with its rules if the workload has them. */
+  public void loadTree(DeviceFactory devices) throws IOException, InterruptedException {
+    Templates templates = new Templates(devices, new TreeLayout(workload.tree()), "template");
+    TreeLoader loader = new TreeLoader(workload, devices);
+    loader.loadSharedNodes(templates);
+    loader.loadRegion(Region.WHOLE_TREE, templates);
+    installRules(devices);
+  }
+
+  /** Installs the workload's rules, if it has any. */
+  void installRules(DeviceFactory devices) throws IOException, InterruptedException {
     if (workload.tree().hasRules()) {
       RuleInstaller.addWholesaleRules(
           cluster.getEndpoint(), new TreeLayout(workload.tree()), devices);

@@ -8,6 +8,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Derives each device's profile and arrival from the workload alone. Arrivals are independent draws
@@ -46,8 +47,15 @@ public final class FleetPlan {
 
   /** Returns the devices of one device process. */
   public List<DeviceProfile> getProfiles(int processIndex) {
-    return IntStream.iterate(processIndex, i -> i < getDeviceCount(), i -> i + fleet.processCount())
-        .mapToObj(this::getProfile)
+    Region region = new Region(processIndex, fleet.processCount());
+    return Stream.concat(
+            region.listIndexes(fleet.deviceCount()).stream().map(this::getProfile),
+            IntStream.range(fleet.deviceCount(), getDeviceCount())
+                .mapToObj(this::getProfile)
+                .filter(
+                    profile ->
+                        region.containsIndex(
+                            profile.territories().getFirst(), workload.tree().territoryCount())))
         .toList();
   }
 

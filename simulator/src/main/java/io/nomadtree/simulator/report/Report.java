@@ -77,8 +77,13 @@ public record Report(
    * What the administrator found on the server after the storm.
    *
    * @param lowestStock no operation of a run raises stock, so this is the lowest level at any time
+   * @param hasExpectedRegions whether the warehouses and territories are exactly the loaded ones
    */
-  public record Audit(long lowestStock, long failedOrderCount, long failedOrdersInInboxCount) {}
+  public record Audit(
+      long lowestStock,
+      long failedOrderCount,
+      long failedOrdersInInboxCount,
+      boolean hasExpectedRegions) {}
 
   /** The measured shape of the load. Means are per device that worked offline. */
   public record Traffic(

@@ -111,6 +111,9 @@ public final class StormAnalysis {
           "the feed had %d events, %d of them out of order; expected at least %d in order"
               .formatted(storm.feed().eventCount(), storm.feed().misorderedCount(), minEventCount));
     }
+    if (!audit.hasExpectedRegions()) {
+      failures.add("the tree has other warehouses or territories than were loaded");
+    }
     if (audit.lowestStock() < 0) {
       failures.add("stock fell to " + audit.lowestStock());
     }

@@ -81,11 +81,16 @@ final class AccountTask {
     return List.copyOf(tasks.values());
   }
 
+  int getTerritory() {
+    return territory;
+  }
+
   List<Subscription> getSubscriptions() {
     Subscription accounts = layout.subscribeToTerritory(territory);
+    Subscription stock = TreeLayout.subscribeToSubtree(layout.getWarehousePath(warehouse));
     return actions.contains(Action.REASSIGN)
-        ? List.of(accounts, TreeLayout.subscribeToNode(getDestinationPath()))
-        : List.of(accounts);
+        ? List.of(accounts, stock, TreeLayout.subscribeToNode(getDestinationPath()))
+        : List.of(accounts, stock);
   }
 
   /** Queues one transaction for each action, while the territory has two untouched accounts. */

@@ -7,6 +7,8 @@ import io.nomadtree.protocol.Subscription;
 import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.protocol.Verdict;
 import io.nomadtree.protocol.VerdictStatus;
+import io.nomadtree.server.auth.Principal;
+import io.nomadtree.simulator.device.DeviceFactory;
 import io.nomadtree.simulator.device.SimulatedDevice;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -25,8 +27,10 @@ final class OfficeDevice implements AutoCloseable {
 
   private record Action(String label, int itemCount) {}
 
-  OfficeDevice(SimulatedDevice device) {
-    this.device = device;
+  OfficeDevice(DeviceFactory devices, String name, Principal principal, Templates templates) {
+    device =
+        devices.openDevice(
+            name, principal, templates.createPriceStore(), devices.createConnection());
   }
 
   Device getSdk() {

@@ -1,9 +1,8 @@
-package io.nomadtree.simulator.fleet;
+package io.nomadtree.simulator.wholesale;
 
 import io.nomadtree.simulator.device.DeviceFactory;
 import io.nomadtree.simulator.device.SimulatedDevice;
 import io.nomadtree.simulator.store.CompactStore;
-import io.nomadtree.simulator.wholesale.TreeLayout;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -15,23 +14,33 @@ import java.util.Map;
  * <p>The warehouse templates of a history step are clones of one price template, so all devices of
  * the step hold the same version of the price list, and can share the result of a later download.
  */
-final class Templates {
+public final class Templates {
   private final DeviceFactory devices;
   private final TreeLayout layout;
-  private final int processIndex;
+  private final String name;
   private final Map<Integer, CompactStore> templatesByWarehouse = new HashMap<>();
   private CompactStore prices;
   private int currentStep = -1;
+  private int templateCount;
 
-  Templates(DeviceFactory devices, TreeLayout layout, int processIndex) {
+  /** {@code name} must be unique in the run. */
+  public Templates(DeviceFactory devices, TreeLayout layout, String name) {
     this.layout = layout;
     this.devices = devices;
-    this.processIndex = processIndex;
+    this.name = name;
     prices = devices.createCompactStore();
   }
 
+  /** Returns a store with some version of the price list, which must be loaded. */
+  public synchronized CompactStore createPriceStore() {
+    if (templateCount == 0) {
+      prices = createTemplate(layout.getPricesPath());
+    }
+    return prices.cloneReplica();
+  }
+
   /** Returns a store with the price list and {@code warehouse} after {@code step} history steps. */
-  synchronized CompactStore createStore(int warehouse, int step) {
+  public synchronized CompactStore createStore(int warehouse, int step) {
     if (step != currentStep) {
       currentStep = step;
       templatesByWarehouse.clear();
@@ -45,11 +54,13 @@ final class Templates {
   }
 
   private CompactStore createTemplate(String... paths) {
-    String name = "template-" + processIndex + "-" + currentStep + paths[0];
     CompactStore store = prices.cloneReplica();
     try (SimulatedDevice device =
         devices.openDevice(
-            name, layout.getTemplatePrincipal(), store, devices.createConnection())) {
+            name + "-" + templateCount++,
+            layout.getTemplatePrincipal(),
+            store,
+            devices.createConnection())) {
       device.getSdk().subscribe(paths);
       device.sync();
     }

@@ -1,9 +1,9 @@
 package io.nomadtree.simulator.wholesale;
 
-import io.nomadtree.protocol.ReadRequest;
 import io.nomadtree.protocol.Subscription;
 import io.nomadtree.server.auth.Principal;
 import io.nomadtree.simulator.plan.DeviceProfile;
+import io.nomadtree.simulator.plan.Region;
 import io.nomadtree.simulator.workload.TreeSettings;
 import java.util.ArrayList;
 import java.util.List;
@@ -68,12 +68,6 @@ public final class TreeLayout {
         "template", false, List.of(getPricesPath(), getStockPath()), List.of(), List.of());
   }
 
-  /** Returns a read of the whole tree, without the content of archives. */
-  public ReadRequest createTreeRead() {
-    ReadRequest.Builder read = ReadRequest.newBuilder().setPath(root);
-    return (hasArchives ? read.setDepth(2 + TERRITORY_DEPTH) : read).build();
-  }
-
   /** Returns a subscription to a territory, without the content of archives. */
   public Subscription subscribeToTerritory(int territory) {
     Subscription.Builder subscription =
@@ -89,7 +83,7 @@ public final class TreeLayout {
     return getPricesPath() + "/" + getProductName(product);
   }
 
-  static String getWarehouseName(int warehouse) {
+  public static String getWarehouseName(int warehouse) {
     return "warehouse-" + warehouse;
   }
 
@@ -101,7 +95,7 @@ public final class TreeLayout {
     return getWarehousePath(warehouse) + "/" + getProductName(product);
   }
 
-  static String getTerritoryName(int territory) {
+  public static String getTerritoryName(int territory) {
     return "territory-" + territory;
   }
 
@@ -131,7 +125,7 @@ public final class TreeLayout {
     return Subscription.newBuilder().setPath(path).build();
   }
 
-  static Subscription subscribeToNode(String path) {
+  public static Subscription subscribeToNode(String path) {
     return Subscription.newBuilder().setPath(path).setDepth(0).build();
   }
 
@@ -167,7 +161,12 @@ public final class TreeLayout {
         List.of(getWarehousePath(rep.warehouse())));
   }
 
-  Principal getOfficePrincipal(String name) {
+  /** Returns the principal of all of a region's loaders, clerks and auditors. */
+  public Principal getOfficePrincipal(Region region) {
+    return getOfficePrincipal(region.qualifyName("office"));
+  }
+
+  public Principal getOfficePrincipal(String name) {
     return new Principal(name, false, List.of(), getTopPaths(), List.of())
         .withRoles(List.of("office"));
   }

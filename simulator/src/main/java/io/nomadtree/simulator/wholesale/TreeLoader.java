@@ -13,15 +13,17 @@ import io.nomadtree.simulator.device.Parallel;
 import io.nomadtree.simulator.device.SimulatedDevice;
 import io.nomadtree.simulator.plan.Distribution;
 import io.nomadtree.simulator.plan.RandomStream;
+import io.nomadtree.simulator.plan.Region;
+import io.nomadtree.simulator.store.CompactStore;
 import io.nomadtree.simulator.workload.TreeSettings;
 import io.nomadtree.simulator.workload.Workload;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.DoubleConsumer;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
-import java.util.stream.IntStream;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 
 /**
  * Creates the initial tree through ordinary recorded devices. Each loader has a fixed share of the
@@ -36,14 +38,13 @@ public final class TreeLoader {
   private final TreeSettings tree;
   private final SalesModel sales;
   private final DeviceFactory devices;
-  private int nextBatchIndex;
 
   private interface ItemWriter {
     void write(TransactionBuilder transaction, int item, RandomGenerator random);
   }
 
-  /** The items from {@code firstItem} below {@code endItem}, in one transaction. */
-  private record Batch(int index, ItemWriter writer, int firstItem, int endItem) {}
+  /** The items of one transaction. */
+  private record Batch(long randomKey, ItemWriter writer, List<Integer> items) {}
 
   public TreeLoader(Workload workload, DeviceFactory devices) {
     this.workload = workload;
@@ -53,48 +54,59 @@ public final class TreeLoader {
     sales = new SalesModel(workload);
   }
 
-  /** Loads the tree at its unused root, and reports the loaded share of the accounts. */
-  public void loadTree(DoubleConsumer onProgress) throws InterruptedException {
+  /** Loads what all regions share, at an unused root: the top nodes, prices and key accounts. */
+  public void loadSharedNodes(Templates templates) throws InterruptedException {
     createTopNodes();
-    List<Batch> catalog = splitItems(tree.productCount(), 1, this::insertProduct);
-    for (int index = 0; index < tree.warehouseCount(); index++) {
-      int warehouse = index;
-      catalog.addAll(
-          splitItems(
-              tree.stockedProductCount(),
-              1,
-              (transaction, product, _) -> insertStock(transaction, warehouse, product)));
-    }
+    Principal principal = layout.getOfficePrincipal("catalog-loader");
     runBatches(
-        "catalog-loader",
-        List.of(
-            TreeLayout.subscribeToNode(layout.getPricesPath()),
-            TreeLayout.subscribeToNode(layout.getStockPath()).toBuilder().setDepth(1).build()),
-        catalog,
-        _ -> {});
-
-    double operationsPerOrder = sales.getMeanOperationsPerOrder();
-    double operationsPerAccount =
-        SalesModel.OPERATIONS_PER_ACCOUNT + tree.ordersPerAccount() * operationsPerOrder;
-    List<Batch> accounts =
-        splitItems(
-            tree.territoryCount(),
-            1 + tree.accountsPerTerritory() * operationsPerAccount,
-            this::insertTerritory);
+        "price-loader",
+        principal,
+        devices::createCompactStore,
+        List.of(TreeLayout.subscribeToNode(layout.getPricesPath())),
+        splitItems("prices", listIndexes(tree.productCount()), 1, this::insertProduct));
+    List<Batch> orders = new ArrayList<>();
     List<Subscription> subscriptions = new ArrayList<>();
-    subscriptions.add(TreeLayout.subscribeToNode(layout.getTerritoriesPath()));
     subscriptions.add(TreeLayout.subscribeToSubtree(layout.getPricesPath()));
     for (int index = 0; index < tree.keyAccounts().size(); index++) {
       String path = layout.getKeyAccountPath(index) + "/" + TreeLayout.ORDERS;
       subscriptions.add(layout.subscribeToKeyAccount(index));
-      accounts.addAll(
+      orders.addAll(
           splitItems(
-              tree.keyAccounts().get(index).orderCount(),
-              operationsPerOrder,
+              "orders-" + index,
+              listIndexes(tree.keyAccounts().get(index).orderCount()),
+              sales.getMeanOperationsPerOrder(),
               (transaction, _, random) ->
                   sales.insertPastOrder(transaction, transaction.resolve(path), random)));
     }
-    runBatches("account-loader", subscriptions, accounts, onProgress);
+    runBatches("order-loader", principal, templates::createPriceStore, subscriptions, orders);
+  }
+
+  /** Loads the warehouses and territories of {@code region}, after the shared nodes. */
+  public void loadRegion(Region region, Templates templates) throws InterruptedException {
+    double operationsPerAccount =
+        SalesModel.OPERATIONS_PER_ACCOUNT
+            + tree.ordersPerAccount() * sales.getMeanOperationsPerOrder();
+    List<Batch> batches =
+        splitItems(
+            "warehouses",
+            region.listIndexes(tree.warehouseCount()),
+            1 + tree.stockedProductCount(),
+            this::insertWarehouse);
+    batches.addAll(
+        splitItems(
+            "territories",
+            region.listIndexes(tree.territoryCount()),
+            1 + tree.accountsPerTerritory() * operationsPerAccount,
+            this::insertTerritory));
+    runBatches(
+        region.qualifyName("loader"),
+        layout.getOfficePrincipal(region),
+        templates::createPriceStore,
+        List.of(
+            TreeLayout.subscribeToNode(layout.getTerritoriesPath()),
+            TreeLayout.subscribeToNode(layout.getStockPath()),
+            TreeLayout.subscribeToSubtree(layout.getPricesPath())),
+        batches);
   }
 
   private void createTopNodes() {
@@ -133,13 +145,6 @@ public final class TreeLoader {
     for (String path : layout.getTopPaths()) {
       transaction.insert(root, TreePaths.parse(path).getLast(), Map.of(), Placement.SPREAD);
     }
-    for (int index = 0; index < tree.warehouseCount(); index++) {
-      transaction.insert(
-          transaction.resolve(layout.getStockPath()),
-          TreeLayout.getWarehouseName(index),
-          Map.of(),
-          Placement.SPREAD);
-    }
     RandomGenerator random = RandomStream.LOAD.createRandom(workload.seed(), -1);
     for (int index = 0; index < tree.keyAccounts().size(); index++) {
       NodeId parent = transaction.resolve(layout.getKeyAccountsPath());
@@ -159,11 +164,19 @@ public final class TreeLoader {
             sales.createText(random)));
   }
 
-  private void insertStock(TransactionBuilder transaction, int warehouse, int product) {
-    transaction.insert(
-        transaction.resolve(layout.getWarehousePath(warehouse)),
-        TreeLayout.getProductName(product),
-        Map.of(TreeLayout.AVAILABLE, tree.initialStock()));
+  private void insertWarehouse(TransactionBuilder transaction, int index, RandomGenerator random) {
+    NodeId warehouse =
+        transaction.insert(
+            transaction.resolve(layout.getStockPath()),
+            TreeLayout.getWarehouseName(index),
+            Map.of(),
+            Placement.SPREAD);
+    for (int product = 0; product < tree.stockedProductCount(); product++) {
+      transaction.insert(
+          warehouse,
+          TreeLayout.getProductName(product),
+          Map.of(TreeLayout.AVAILABLE, tree.initialStock()));
+    }
   }
 
   private void insertTerritory(TransactionBuilder transaction, int index, RandomGenerator random) {
@@ -185,46 +198,50 @@ public final class TreeLoader {
     }
   }
 
-  private List<Batch> splitItems(int itemCount, double operationsPerItem, ItemWriter writer) {
+  private static List<Integer> listIndexes(int count) {
+    return Region.WHOLE_TREE.listIndexes(count);
+  }
+
+  private static List<Batch> splitItems(
+      String kind, List<Integer> items, double operationsPerItem, ItemWriter writer) {
     int itemsPerBatch = Math.max(1, (int) (OPERATIONS_PER_TRANSACTION / operationsPerItem));
-    List<Batch> batches = new ArrayList<>();
-    for (int first = 0; first < itemCount; first += itemsPerBatch) {
-      batches.add(
-          new Batch(nextBatchIndex++, writer, first, Math.min(first + itemsPerBatch, itemCount)));
-    }
-    return batches;
+    return items.stream()
+        .gather(Gatherers.windowFixed(itemsPerBatch))
+        .map(
+            window -> new Batch(((long) kind.hashCode() << 32) + window.getFirst(), writer, window))
+        .collect(Collectors.toCollection(ArrayList::new));
   }
 
   private void runBatches(
-      String name, List<Subscription> subscriptions, List<Batch> batches, DoubleConsumer onProgress)
+      String name,
+      Principal principal,
+      Supplier<CompactStore> createStore,
+      List<Subscription> subscriptions,
+      List<Batch> batches)
       throws InterruptedException {
-    AtomicInteger loadedCount = new AtomicInteger();
     int loaderCount = Math.min(LOADER_COUNT, batches.size());
     Parallel.forEach(
-        IntStream.range(0, loaderCount).boxed().toList(),
+        listIndexes(loaderCount),
         loaderCount,
         loader -> {
           try (SimulatedDevice device =
-              devices.openDevice(layout.getOfficePrincipal(name + "-" + loader))) {
+              devices.openDevice(
+                  name + "-" + loader, principal, createStore.get(), devices.createConnection())) {
             device.sync(subscriptions);
             for (int i = loader; i < batches.size(); i += loaderCount) {
               loadBatch(device, batches.get(i));
-              onProgress.accept((double) loadedCount.incrementAndGet() / batches.size());
             }
           }
         });
   }
 
   private void loadBatch(SimulatedDevice device, Batch batch) {
-    RandomGenerator random = RandomStream.LOAD.createRandom(workload.seed(), batch.index());
+    RandomGenerator random = RandomStream.LOAD.createRandom(workload.seed(), batch.randomKey());
     device
         .getSdk()
         .transact(
-            transaction -> {
-              for (int item = batch.firstItem(); item < batch.endItem(); item++) {
-                batch.writer().write(transaction, item, random);
-              }
-            });
+            transaction ->
+                batch.items().forEach(item -> batch.writer().write(transaction, item, random)));
     commitOutbox(device);
   }
 

@@ -21,7 +21,7 @@ class StormAnalysisTest {
   private static final FleetPlan PLAN = new FleetPlan(WORKLOAD);
   private static final CheckResult CLEAN_CHECK =
       new CheckResult(Map.of(), List.of(), 0, 0, Map.of());
-  private static final Report.Audit CLEAN_AUDIT = new Report.Audit(0, 3, 3);
+  private static final Report.Audit CLEAN_AUDIT = new Report.Audit(0, 3, 3, true);
 
   @Test
   void reportsPercentilesAndShares() {
@@ -112,7 +112,7 @@ class StormAnalysisTest {
     CheckResult check =
         new CheckResult(Map.of(Promise.JUSTIFIED_REFUSAL, 2L), List.of(), 0, 0, Map.of());
 
-    Report report = createReport(_ -> 1, List.of(), check, new Report.Audit(-4, 3, 2));
+    Report report = createReport(_ -> 1, List.of(), check, new Report.Audit(-4, 3, 2, true));
 
     assertThat(report.check().unjustifiedRefusalCount()).isEqualTo(2);
     assertThat(report.failures())

@@ -1,0 +1,85 @@
+package io.nomadtree.simulator.fleet;
+
+import io.nomadtree.simulator.control.ControlChannel;
+import io.nomadtree.simulator.control.Message;
+import io.nomadtree.simulator.device.Auditor;
+import io.nomadtree.simulator.device.DeviceFactory;
+import io.nomadtree.simulator.device.Parallel;
+import io.nomadtree.simulator.plan.Region;
+import io.nomadtree.simulator.wholesale.BackOffice;
+import io.nomadtree.simulator.wholesale.OfficeRound;
+import io.nomadtree.simulator.wholesale.Templates;
+import io.nomadtree.simulator.wholesale.TreeLayout;
+import io.nomadtree.simulator.wholesale.TreeLoader;
+import io.nomadtree.simulator.workload.Workload;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+
+/** Runs the loaders, reps, back office and auditor of one region. One thread calls the methods. */
+final class RegionDriver implements AutoCloseable {
+  private final Workload workload;
+  private final Region region;
+  private final DeviceFactory devices;
+  private final ControlChannel coordinator;
+  private final RepGroup reps;
+  private final BackOffice office;
+
+  /** Loads the region. The shared nodes must be loaded. */
+  RegionDriver(
+      Workload workload,
+      int processIndex,
+      DeviceFactory devices,
+      ControlChannel coordinator,
+      Path storeDirectory)
+      throws InterruptedException {
+    this.workload = workload;
+    this.devices = devices;
+    this.coordinator = coordinator;
+    region = new Region(processIndex, workload.fleet().processCount());
+    Templates templates =
+        new Templates(devices, new TreeLayout(workload.tree()), region.qualifyName("template"));
+    new TreeLoader(workload, devices).loadRegion(region, templates);
+    reps = new RepGroup(workload, processIndex, devices, templates, storeDirectory);
+    office = new BackOffice(workload, region, devices, templates);
+  }
+
+  void runPhase(Message phase) throws IOException, InterruptedException {
+    switch (phase) {
+      case Message.GoOffline(int step) -> reps.goOffline(step);
+      case Message.RunRound(OfficeRound round) -> office.runRound(round);
+      case Message.WorkOffline(boolean precedesStorm) -> reps.workOffline(precedesStorm);
+      case Message.SyncAll() -> reps.syncAll();
+      case Message.StartStorm(int delayMillis) ->
+          runStorm(System.nanoTime() + delayMillis * 1_000_000L);
+      case Message.ApplyReplies() -> reps.applyReplies(coordinator);
+      case Message.Audit(List<Long> pastTimestamps) -> auditRegion(pastTimestamps);
+      default -> throw new IOException("unexpected " + phase.getClass().getSimpleName());
+    }
+  }
+
+  @Override
+  public void close() {
+    reps.close();
+    office.close();
+  }
+
+  private void runStorm(long startNanos) throws InterruptedException {
+    Parallel.runAll(
+        List.of(
+            () -> reps.runStorm(startNanos, coordinator),
+            () -> Storm.runOfficeRounds(workload, startNanos, office::runRound)));
+  }
+
+  private void auditRegion(List<Long> pastTimestamps) throws IOException, InterruptedException {
+    try (Auditor auditor =
+        devices.openAuditor(
+            region.qualifyName("auditor"),
+            new TreeLayout(workload.tree()).getOfficePrincipal(region))) {
+      coordinator.send(
+          new Message.Audited(
+              new FinalAudit(workload, auditor, pastTimestamps).auditRegion(region),
+              office.getCounts().toMap()));
+    }
+  }
+}
