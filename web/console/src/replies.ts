@@ -24,6 +24,28 @@ export interface NodePage {
   nextPageToken: string | null;
 }
 
+export interface MatchPage {
+  timestamp: string;
+  matches: (TreeNode & { path: string })[];
+  nextPageToken: string | null;
+}
+
+export interface Index {
+  name: string;
+  paths: string[];
+  field: string;
+  roles: string[];
+  expose: string[];
+  state: "building" | "ready";
+  readyShardCount: number;
+}
+
+export interface IndexList {
+  version: number;
+  shardCount: number;
+  indexes: Index[];
+}
+
 export interface Version {
   timestamp: string;
   transaction: string;

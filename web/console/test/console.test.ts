@@ -912,3 +912,35 @@ test("only another administrator revokes or reinstates an administrator", async 
   await row.getByRole("button", { name: "Reinstate" }).click();
   await expectText(row, "active");
 });
+
+test("creates an index, finds nodes by value in pages, and drops it", async () => {
+  const inserts = Array.from(
+    { length: 51 },
+    (_, index) =>
+      `{"op":"insert","parent":"/find","name":"n${index}","fields":{"code":${index},"note":${JSON.stringify(MARKUP)}}}`,
+  );
+  await commitInOffice(`{"op":"insert","parent":"/","name":"find"},${inserts.join()}`);
+  await loadAddress("find");
+  await page.getByRole("textbox", { name: "Index name" }).fill("console-code");
+  await page.getByRole("textbox", { name: "Path pattern" }).fill("/find/*x");
+  await submitSearch("Indexed field", "code");
+  await expectText(page.getByRole("status"), "only as a whole name");
+  await submitSearch("Path pattern", "/find/*");
+  const row = page.getByRole("row", { name: "console-code" });
+  await expectText(row, "ready");
+
+  await page.getByRole("combobox", { name: "Index" }).selectOption("console-code");
+  await submitSearch("Equals", "7");
+  await expectText(page.getByLabel("Matches"), "/find/n7");
+  await expectText(page.getByLabel("Matches"), MARKUP);
+  await saveScreenshot("find");
+  await loadAddress("find?index=console-code&min=0");
+  await page.getByRole("button", { name: "Next" }).click();
+  await expect
+    .poll(() => page.getByLabel("Matches").getByRole("link").allTextContents())
+    .toEqual(["/find/n50"]);
+
+  await row.getByRole("button", { name: "Drop" }).click();
+  await expectText(page.getByRole("status"), "Dropped console-code");
+  await expect.poll(() => row.count()).toBe(0);
+});

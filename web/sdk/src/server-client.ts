@@ -6,8 +6,9 @@ import {
   type MessageShape,
 } from "@bufbuild/protobuf";
 import * as api from "./generated/nomadtree/v1/api_pb.js";
+import * as query from "./generated/nomadtree/v1/query_pb.js";
 import * as wire from "./generated/nomadtree/v1/transaction_pb.js";
-import type { Node } from "./generated/nomadtree/v1/tree_pb.js";
+import { NodeSchema, type Node } from "./generated/nomadtree/v1/tree_pb.js";
 import { NomadtreeError } from "./model/errors.js";
 import * as ids from "./model/ids.js";
 import type {
@@ -17,6 +18,7 @@ import type {
   Transaction,
   Verdict,
 } from "./model/transaction.js";
+import { toValue, type ValueInput } from "./model/values.js";
 import { sendRequest } from "./sync/connection.js";
 import {
   createEndpoint,
@@ -33,6 +35,7 @@ import {
   decodeTransactionId,
   encodeNodeId,
   encodeTransactionId,
+  encodeValue,
 } from "./wire/value-codec.js";
 import { decodeCommitted, decodeVerdict } from "./wire/verdict-codec.js";
 
@@ -51,6 +54,34 @@ export interface SnapshotPage {
   readonly timestamp: ids.Timestamp;
   /** In pre-order. The first page is empty if the node does not exist. */
   readonly nodes: readonly SnapshotNode[];
+}
+
+/** The condition is `equals`, or `prefix`, or one or both of the inclusive `min` and `max`. */
+export interface IndexQuery extends RequestOptions {
+  /** One value, or several of which any matches. */
+  readonly equals?: ValueInput | readonly ValueInput[];
+  readonly prefix?: string;
+  readonly min?: ValueInput;
+  readonly max?: ValueInput;
+  /** Only nodes in this subtree. */
+  readonly path?: `/${string}`;
+  /** The default covers every acknowledged commit. */
+  readonly at?: ids.Timestamp;
+  readonly pageSize?: number;
+}
+
+export interface IndexMatch {
+  /** Its `carriesFields` is false if it has only the exposed fields, or over 1 MiB of them. */
+  readonly node: TreeNode;
+  readonly path: string;
+  /** The token has no read grant on the node. */
+  readonly isExposed: boolean;
+}
+
+export interface IndexPage {
+  readonly timestamp: ids.Timestamp;
+  /** By value. Any page can be short or empty. */
+  readonly matches: readonly IndexMatch[];
 }
 
 /** The conditions that are set must all hold. */
@@ -123,6 +154,37 @@ export class ServerClient {
     const pages = [];
     for await (const page of this.readPages(address, options)) {
       pages.push(page.nodes);
+    }
+    return pages.flat();
+  }
+
+  /** Reads the matches in a server index, in pages of one snapshot. */
+  async *queryIndexPages(index: string, options: IndexQuery): AsyncGenerator<IndexPage> {
+    const { equals, prefix, min, max, path, at } = options;
+    const encodeInput = (input: unknown) => encodeValue(toValue(input));
+    const request = create(query.QueryRequestSchema, {
+      index,
+      equals: equals === undefined ? [] : [equals].flat().map(encodeInput),
+      prefix,
+      min: min === undefined ? undefined : encodeInput(min),
+      max: max === undefined ? undefined : encodeInput(max),
+      path,
+      timestamp: at && ids.parseKey(ids.parseTimestamp(at)),
+      maxMatchCount: options.pageSize,
+    });
+    do {
+      const body = encodeRequest(query.QueryRequestSchema, request);
+      const page = await this.#send("/v1/query", body, query.QueryResponseSchema, options);
+      yield { timestamp: ids.toTimestamp(page.timestamp), matches: page.matches.map(decodeMatch) };
+      request.pageToken = page.nextPageToken;
+    } while (request.pageToken.length > 0);
+  }
+
+  /** Reads all matches in a server index at one snapshot, ordered by value. */
+  async queryIndex(index: string, options: IndexQuery): Promise<IndexMatch[]> {
+    const pages = [];
+    for await (const page of this.queryIndexPages(index, options)) {
+      pages.push(page.matches);
     }
     return pages.flat();
   }
@@ -209,14 +271,22 @@ function encodeRequest<Desc extends DescMessage>(schema: Desc, request: MessageI
   return toBinary(schema, create(schema, request));
 }
 
-function decodeNode(message: Node, carriesAllChildren: boolean): SnapshotNode {
+function decodeMatch({ node = create(NodeSchema), path, isExposed }: query.QueryMatch): IndexMatch {
+  return { node: decodeNode(node, false, !isExposed && !node.hasMoreFields), path, isExposed };
+}
+
+function decodeNode(
+  message: Node,
+  carriesAllChildren: boolean,
+  carriesFields = true,
+): SnapshotNode {
   const node = new TreeNode(
     decodeNodeId(message.id),
     message.parent.length > 0 ? decodeNodeId(message.parent) : undefined,
     message.name,
     message.validFrom ? ids.toTimestamp(message.validFrom) : undefined,
     decodeFields(message.fields),
-    true,
+    carriesFields,
     carriesAllChildren,
   );
   return Object.assign(node, {

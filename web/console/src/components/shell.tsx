@@ -5,6 +5,7 @@ import { findHorizon, listProblems, useOverview, type Overview } from "../overvi
 import { ClusterPage } from "./cluster-page.js";
 import { Badge, ErrorBanner } from "./controls.js";
 import { DevicesPage } from "./devices-page.js";
+import { FindPage } from "./find-page.js";
 import { InboxPage } from "./inbox-page.js";
 import { SignInPage } from "./sign-in-page.js";
 import { TransactionsPage } from "./transactions-page.js";
@@ -14,6 +15,7 @@ const PAGE_TITLES = {
   cluster: "Cluster",
   transactions: "Transactions",
   tree: "Tree",
+  find: "Find",
   devices: "Devices",
   inbox: "Inbox",
 };
@@ -75,6 +77,8 @@ function Page(props: { address: Address; overview: Overview; isStale: boolean })
           horizon={findHorizon(props.overview)}
         />
       );
+    case "find":
+      return <FindPage key={searchKey} query={query} />;
     case "devices":
       return <DevicesPage key={searchKey} query={query} />;
     case "inbox":

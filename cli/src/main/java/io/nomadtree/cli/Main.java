@@ -9,7 +9,9 @@ import io.nomadtree.cli.device.DeviceCommand;
 import io.nomadtree.cli.office.DiffCommand;
 import io.nomadtree.cli.office.FeedCommand;
 import io.nomadtree.cli.office.HistoryCommand;
+import io.nomadtree.cli.office.IndexCommand;
 import io.nomadtree.cli.office.NormalizeNamesCommand;
+import io.nomadtree.cli.office.QueryCommand;
 import io.nomadtree.cli.office.RulesCommand;
 import io.nomadtree.cli.office.TreeCommand;
 import io.nomadtree.cli.simulate.DemoCommand;
@@ -48,6 +50,8 @@ import picocli.CommandLine.ScopeType;
       HistoryCommand.class,
       DiffCommand.class,
       FeedCommand.class,
+      QueryCommand.class,
+      IndexCommand.class,
       RulesCommand.class,
       NormalizeNamesCommand.class,
       ImportCommand.class,

@@ -14,6 +14,9 @@ import io.nomadtree.protocol.FindTransactionsResponse;
 import io.nomadtree.protocol.LocateRequest;
 import io.nomadtree.protocol.LocateResponse;
 import io.nomadtree.protocol.Node;
+import io.nomadtree.protocol.QueryMatch;
+import io.nomadtree.protocol.QueryRequest;
+import io.nomadtree.protocol.QueryResponse;
 import io.nomadtree.protocol.ReadRequest;
 import io.nomadtree.protocol.ReadResponse;
 import io.nomadtree.protocol.StatusRequest;
@@ -69,6 +72,22 @@ public final class ServerClient implements AutoCloseable {
       nodes.addAll(page.getNodesList());
     }
     return NodeParts.joinParts(nodes);
+  }
+
+  /** Reads one page of the matches in a server index. {@link IndexCondition} builds the request. */
+  public QueryResponse queryIndexPage(QueryRequest request) {
+    return send("/v1/query", request, QueryResponse.parser());
+  }
+
+  /** Reads all matches at one snapshot, ordered by value. */
+  public List<QueryMatch> queryIndex(QueryRequest request) {
+    QueryResponse page = queryIndexPage(request);
+    List<QueryMatch> matches = new ArrayList<>(page.getMatchesList());
+    while (!page.getNextPageToken().isEmpty()) {
+      page = queryIndexPage(request.toBuilder().setPageToken(page.getNextPageToken()).build());
+      matches.addAll(page.getMatchesList());
+    }
+    return matches;
   }
 
   /** Returns the node that is at {@code path} now, or throws {@code NOT_FOUND}. */

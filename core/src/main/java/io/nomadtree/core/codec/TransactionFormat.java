@@ -168,6 +168,11 @@ public final class TransactionFormat {
     Surrogates.checkText("node name", name);
   }
 
+  public static void checkFieldName(String name) {
+    throwIfPresent(TextFormats.checkFieldName(name));
+    Surrogates.checkText("field name", name);
+  }
+
   private static void throwIfPresent(@Nullable FormatDefect defect) {
     if (defect != null) {
       throw defect.toException();

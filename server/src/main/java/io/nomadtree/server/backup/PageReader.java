@@ -106,6 +106,7 @@ public final class PageReader {
                   ShardKeys.getRulesPrefix(),
                   (key, value) -> page.addRecords(createRecord(key, value))),
               Span.ofPrefix(ShardKeys.getConsumerPrefix(), this::copyRootRecord),
+              Span.ofPrefix(KeySpace.INDEX_CATALOG.getPrefix(), this::copyRootRecord),
               Span.ofPrefix(ShardKeys.getIdempotencySecretKey(), this::copyRootRecord),
               Span.ofPrefix(ShardKeys.getNoLegacyIdsKey(), this::copyRootRecord),
               Span.ofPrefix(ShardKeys.getTimelineKey(), this::copyRootRecord));

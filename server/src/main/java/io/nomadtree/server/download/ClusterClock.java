@@ -117,7 +117,7 @@ public final class ClusterClock {
             });
   }
 
-  long getMonotonicMillis() {
+  public long getMonotonicMillis() {
     return environment.getMonotonicMillis();
   }
 

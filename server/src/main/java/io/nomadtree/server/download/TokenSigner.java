@@ -32,7 +32,8 @@ public final class TokenSigner {
   public enum Purpose {
     CURSOR("cursor/1", /* isEncrypted= */ false),
     RESUME_TOKEN("resume token/2", /* isEncrypted= */ true),
-    PAGE_TOKEN("page token/2", /* isEncrypted= */ true);
+    PAGE_TOKEN("page token/2", /* isEncrypted= */ true),
+    QUERY_TOKEN("page token of a query/1", /* isEncrypted= */ true);
 
     private final String label;
     private final boolean isEncrypted;

@@ -13,6 +13,8 @@ import io.nomadtree.core.Timestamps;
 import io.nomadtree.core.TreePaths;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.Node;
+import io.nomadtree.protocol.QueryMatch;
+import io.nomadtree.protocol.QueryResponse;
 import io.nomadtree.protocol.ReadRequest;
 import io.nomadtree.protocol.ReadResponse;
 import io.nomadtree.protocol.Value;
@@ -77,6 +79,25 @@ public final class NodeJson {
     return reply.put("nextPageToken", formatOptional(token));
   }
 
+  public static ObjectNode formatMatches(QueryResponse page) {
+    ObjectNode reply =
+        Json.createObject()
+            .put("timestamp", Timestamps.format(page.getTimestamp()))
+            .put("epoch", Integer.toUnsignedString(page.getEpoch()));
+    ArrayNode matches = reply.putArray("matches");
+    for (QueryMatch match : page.getMatchesList()) {
+      ObjectNode json = matches.addObject().put("path", match.getPath());
+      json.setAll(formatNode(match.getNode(), /* hasDetails= */ true));
+      json.put("parent", ValueJson.formatNode(match.getNode().getParent()))
+          .put("isExposed", match.getIsExposed());
+      if (match.getNode().getHasMoreFields()) {
+        json.put("hasMoreFields", true);
+      }
+    }
+    String token = Base64.getUrlEncoder().encodeToString(page.getNextPageToken().toByteArray());
+    return reply.put("nextPageToken", formatOptional(token));
+  }
+
   /** Parses the keys {@code node}, {@code at} and {@code depth}, or else {@code pageToken}. */
   public static ReadRequest.Builder parseReadRequest(Arguments request) {
     ReadRequest.Builder read = ReadRequest.newBuilder();
@@ -127,7 +148,7 @@ public final class NodeJson {
         .set("fields", formatFields(getFields(node), hasDetails));
   }
 
-  private static ByteString parsePageToken(String token) {
+  public static ByteString parsePageToken(String token) {
     try {
       return ByteString.copyFrom(Base64.getUrlDecoder().decode(token));
     } catch (IllegalArgumentException e) {

@@ -2,10 +2,12 @@ package io.nomadtree.server.node;
 
 import io.nomadtree.protocol.ClusterMap;
 import io.nomadtree.protocol.ClusterNode;
+import io.nomadtree.protocol.QueryRequest;
 import io.nomadtree.protocol.StatusResponse;
 import io.nomadtree.server.api.ApiLimits;
 import io.nomadtree.server.api.ApiServer;
 import io.nomadtree.server.api.CorsPolicy;
+import io.nomadtree.server.api.Endpoint;
 import io.nomadtree.server.api.Routes;
 import io.nomadtree.server.archive.ArchiveSettings;
 import io.nomadtree.server.auth.ClusterKey;
@@ -180,6 +182,11 @@ final class Node implements AutoCloseable {
                 new Routes(
                     Stream.of(
                             new OperatorEndpoints(service).listEndpoints(),
+                            List.<Endpoint<?>>of(
+                                new Endpoint<>(
+                                    "/v1/query",
+                                    QueryRequest.getDefaultInstance(),
+                                    service::queryIndex)),
                             new RepairEndpoints(salvage, key).listEndpoints(),
                             new ClusterEndpoints(service.getTopology()).listEndpoints(),
                             monitor.listEndpoints())

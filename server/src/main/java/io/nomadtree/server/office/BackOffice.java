@@ -43,6 +43,10 @@ public final class BackOffice {
         createEndpoint(
             "GET /v1/feed",
             (cluster, request) -> ChangeFeed.readPage(cluster, request, archiveGate)),
+        createEndpoint("GET /v1/query", IndexRequests::queryIndex),
+        createEndpoint("GET /v1/indexes", (cluster, _) -> IndexRequests.listIndexes(cluster)),
+        createGatedEndpoint("POST /v1/indexes/create", IndexRequests::createIndex),
+        createGatedEndpoint("POST /v1/indexes/drop", IndexRequests::dropIndex),
         createEndpoint("GET /v1/consumers", (cluster, _) -> Consumers.listConsumers(cluster)),
         createEndpoint("POST /v1/consumers/create", Consumers::createConsumer),
         createEndpoint("POST /v1/consumers/acknowledge", Consumers::acknowledge),

@@ -19,6 +19,7 @@ import io.nomadtree.server.proto.StoredTransaction;
 import io.nomadtree.server.proto.TokenEndingList;
 import io.nomadtree.server.shard.ShardKeys;
 import io.nomadtree.server.shard.TransactionStore;
+import io.nomadtree.server.storage.KeySpace;
 import io.nomadtree.server.tree.EncodedWrite;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -144,6 +145,9 @@ final class LogReplayer {
     }
     if (!settings.getIdempotencySecret().isEmpty()) {
       addRootEntry(ShardKeys.getIdempotencySecretKey(), settings.getIdempotencySecret());
+    }
+    if (settings.hasIndexCatalog()) {
+      addRootEntry(KeySpace.INDEX_CATALOG.getPrefix(), settings.getIndexCatalog().toByteString());
     }
     if (settings.hasTimeline()) {
       addRootEntry(ShardKeys.getTimelineKey(), settings.getTimeline().toByteString());

@@ -7,6 +7,7 @@ import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.core.TreePaths;
 import io.nomadtree.core.Values;
 import io.nomadtree.core.rules.CompiledRules;
+import io.nomadtree.core.rules.PathPatterns;
 import io.nomadtree.protocol.Allowance;
 import io.nomadtree.protocol.FieldRule;
 import io.nomadtree.protocol.FieldType;
@@ -213,13 +214,7 @@ public final class RuleParser {
   private static List<String> parsePaths(Arguments json) {
     Set<String> paths = new LinkedHashSet<>();
     for (String path : parseTexts(json, "path")) {
-      List<String> names = TreePaths.parse(path);
-      for (int i = 0; i < names.size(); i++) {
-        String name = names.get(i);
-        check(
-            !name.contains("*") || name.equals("*") || (name.equals("**") && i == names.size() - 1),
-            "path \"" + path + "\" can have * only as a whole name, and ** only as the last one");
-      }
+      PathPatterns.parse(path);
       NodeNames.listSpellings(path).forEach(spelling -> paths.add(TreePaths.format(spelling)));
     }
     return List.copyOf(paths);

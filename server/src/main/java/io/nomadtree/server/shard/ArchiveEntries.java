@@ -9,6 +9,7 @@ import io.nomadtree.server.proto.ArchivedDevice;
 import io.nomadtree.server.proto.ArchivedSettings;
 import io.nomadtree.server.proto.Decision;
 import io.nomadtree.server.proto.DeviceRecord;
+import io.nomadtree.server.proto.IndexCatalog;
 import io.nomadtree.server.proto.RemoteFinish;
 import io.nomadtree.server.proto.ShardEntry;
 import io.nomadtree.server.proto.ShardWrites;
@@ -84,6 +85,8 @@ final class ArchiveEntries {
         case RULES -> settings.addRules(Messages.parse(StoredRules.parser(), value));
         case CONSUMERS -> settings.addConsumers(Messages.parse(StoredConsumer.parser(), value));
         case IDEMPOTENCY_SECRET -> settings.setIdempotencySecret(value);
+        case INDEX_CATALOG ->
+            settings.setIndexCatalog(Messages.parse(IndexCatalog.parser(), value));
         case TIMELINE -> settings.setTimeline(Messages.parse(TimeCorrections.parser(), value));
         case null, default -> {}
       }

@@ -6,6 +6,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.core.Timestamps;
 import io.nomadtree.protocol.ErrorCode;
+import io.nomadtree.server.indexstore.IndexWriter;
 import io.nomadtree.server.proto.AttemptKey;
 import io.nomadtree.server.proto.Decision;
 import io.nomadtree.server.proto.DeletedRange;
@@ -41,6 +42,7 @@ public final class ShardState {
   private final CommutingRuns commutingRuns = new CommutingRuns();
   private final TokenEndings tokenEndings;
   private final ArchiveQueue archiveQueue;
+  private final IndexWriter indexWriter;
   private final Map<AttemptKey, List<PreparedRound>> preparedRounds = new LinkedHashMap<>();
   private volatile TreeStore tree;
   private volatile Epochs epochs;
@@ -58,6 +60,7 @@ public final class ShardState {
     epochs = Epochs.load(store);
     counters = Completeness.loadCounters(store);
     tree = new TreeStore(store, counters.getClock(), caches);
+    indexWriter = new IndexWriter(store, counters.getClock());
     Messages.forEach(
         PreparedRound.parser(), store, ShardKeys.getPreparedPrefix(), this::addPreparedRound);
     preparedAttemptCount = preparedRounds.size();
@@ -90,6 +93,10 @@ public final class ShardState {
 
   public TreeStore getTree() {
     return tree;
+  }
+
+  public IndexWriter getIndexWriter() {
+    return indexWriter;
   }
 
   public ShardCounters getCounters() {
@@ -220,12 +227,14 @@ public final class ShardState {
       store.deleteRange(range.getFirstKey().toByteArray(), range.getEndKey().toByteArray());
     }
     tree.apply(writes, batch);
+    indexWriter.applyRecords(writes, batch);
     int firstIndex = batch.size();
     for (int i = 0; i < writes.getPutKeysCount(); i++) {
       byte[] key = writes.getPutKeys(i).toByteArray();
       batch.put(key, writes.getPutValues(i));
       tree.recordPut(key, batch);
       tokenEndings.recordPut(key);
+      indexWriter.recordPut(key, writes.getPutValues(i));
       if (KeySpace.RULES.contains(key)) {
         installRules(writes.getPutValues(i));
       }

@@ -60,7 +60,13 @@ public enum KeySpace {
   WAITING_LINKS_RECEIVED(54, KEPT, OMITTED, NO_VALUES),
   /** A backup reads them to copy {@link #RESOLUTIONS} as they were at its timestamp. */
   REPLACED_RESOLUTIONS(55, BY_RANGE, OMITTED, NO_VALUES),
-  READ_LEASES(60, KEPT, OMITTED, NO_VALUES);
+  READ_LEASES(60, KEPT, OMITTED, NO_VALUES),
+  /** The declared server indexes, on the root's shard. */
+  INDEX_CATALOG(80, KEPT, COPIED, NO_VALUES),
+  INDEX_STATE(81, KEPT, DERIVED, NO_VALUES),
+  /** {@code IndexMaintainer} deletes those of the other half of a split. */
+  INDEX_ENTRIES(82, KEPT, DERIVED, REDACTED),
+  INDEX_PENDING(83, KEPT, OMITTED, NO_VALUES);
 
   /** How each half of a split, which begins as a full copy, deletes the other half's keys. */
   public enum Split {

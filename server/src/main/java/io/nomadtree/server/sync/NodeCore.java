@@ -12,6 +12,8 @@ import io.nomadtree.protocol.FindTransactionsRequest;
 import io.nomadtree.protocol.FindTransactionsResponse;
 import io.nomadtree.protocol.LocateRequest;
 import io.nomadtree.protocol.LocateResponse;
+import io.nomadtree.protocol.QueryRequest;
+import io.nomadtree.protocol.QueryResponse;
 import io.nomadtree.protocol.ReadRequest;
 import io.nomadtree.protocol.ReadResponse;
 import io.nomadtree.protocol.RegisterRequest;
@@ -35,6 +37,7 @@ import io.nomadtree.server.download.ReadServices;
 import io.nomadtree.server.download.SnapshotRead;
 import io.nomadtree.server.download.StepCache;
 import io.nomadtree.server.download.TokenSigner;
+import io.nomadtree.server.index.IndexQuery;
 import io.nomadtree.server.proto.BackupRequest;
 import io.nomadtree.server.proto.BackupResponse;
 import io.nomadtree.server.rpc.Futures;
@@ -272,6 +275,10 @@ public final class NodeCore implements NodeService {
   @Override
   public CompletableFuture<StatusResponse> getStatus(Principal principal) {
     return startAsAdministrator(principal, () -> CompletableFuture.completedFuture(describeNode()));
+  }
+
+  public CompletableFuture<QueryResponse> queryIndex(Principal principal, QueryRequest request) {
+    return start(() -> IndexQuery.readPage(services, principal, request));
   }
 
   public ReadServices getReadServices() {

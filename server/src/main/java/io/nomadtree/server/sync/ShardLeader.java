@@ -19,6 +19,7 @@ import io.nomadtree.server.commit.TransactionFinder;
 import io.nomadtree.server.download.ClusterClock;
 import io.nomadtree.server.download.ScanService;
 import io.nomadtree.server.download.StepCache;
+import io.nomadtree.server.index.IndexService;
 import io.nomadtree.server.inspection.InspectionService;
 import io.nomadtree.server.migration.LegacyTransactionIds;
 import io.nomadtree.server.migration.RetryLinkMigration;
@@ -88,6 +89,7 @@ final class ShardLeader {
   private final ShardArchiver archiver;
   private final RetryService retries;
   private final RetryLinkMigration retryLinks;
+  private final IndexService indexes;
   private final ShardMeter meter;
   private final Splitter splitter;
 
@@ -128,6 +130,7 @@ final class ShardLeader {
         new InspectionService(
             leadership, gate, coordinator, router, readMemory, retryLinks, backups::awaitsRestore);
     retries = new RetryService(leadership, router, shared.clock);
+    indexes = new IndexService(leadership, gate, router, backups::awaitsRestore);
     meter = new ShardMeter(leadership);
     if (!backups.awaitsRestore()) {
       new LogPreloader(leadership).start();
@@ -302,6 +305,10 @@ final class ShardLeader {
           retries
               .handleRequest(request.getRetry())
               .thenApply(retry -> response.setRetry(retry).build());
+      case INDEX ->
+          indexes
+              .handleRequest(request.getIndex())
+              .thenApply(index -> response.setIndex(index).build());
       case PREPARE ->
           participant
               .prepare(request.getPrepare())

@@ -57,6 +57,10 @@ public final class EncodedBlockWrite {
     return output;
   }
 
+  PackedNodeReader openNodes() {
+    return new PackedNodeReader(NodePacker.toPacked(nodesFieldNumber, nodes), firstId);
+  }
+
   /** Passes the parents of the nodes to {@code action}, except those in this block. */
   void forEachOuterParent(Consumer<NodeId> action) {
     for (WireReader input = message.copy();

@@ -1,6 +1,7 @@
 package io.nomadtree.server.tree;
 
 import com.google.protobuf.ByteString;
+import io.nomadtree.core.NodeId;
 import io.nomadtree.server.proto.LogUpdate;
 import io.nomadtree.server.proto.ShardWrites;
 import io.nomadtree.server.storage.KeyBuilder;
@@ -208,6 +209,17 @@ public final class TreeStore {
       }
     }
     return OptionalLong.empty();
+  }
+
+  /**
+   * Returns the next nodes in the order of their IDs, from {@code first} through the partition
+   * {@code lastKey}, whether or not they have ended. It returns fewer than {@code minCount} only at
+   * the end. Any thread can call it.
+   */
+  public List<NodeId> listNodes(NodeId first, long lastKey, int minCount) {
+    try (PartitionReader reader = openPartitionReader()) {
+      return NodeLister.listNodes(store, reader, first, lastKey, minCount);
+    }
   }
 
   private PartitionReader openPartitionReader() {
