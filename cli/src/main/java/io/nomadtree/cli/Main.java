@@ -99,7 +99,7 @@ public final class Main {
       int exitCode = new CommandLine.RunLast().execute(parsed);
       checkOutput(command);
       return exitCode;
-    } catch (IOException | LinkageError e) {
+    } catch (IOException | LinkageError | OutOfMemoryError e) {
       return reportFailure(e, command);
     }
   }

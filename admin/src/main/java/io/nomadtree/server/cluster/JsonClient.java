@@ -54,8 +54,19 @@ public final class JsonClient {
     outageListener = listener;
   }
 
+  /** Reads the body of a successful reply. Each attempt of a request can call it. */
+  public interface ReplyReader<T> {
+    T readReply(InputStream body) throws IOException;
+  }
+
   /** Leaves out the parameters whose value is null. */
   public JsonNode get(String path, Map<String, ? extends @Nullable Object> parameters)
+      throws IOException, InterruptedException {
+    return get(path, parameters, JsonClient::readTree);
+  }
+
+  public <T> T get(
+      String path, Map<String, ? extends @Nullable Object> parameters, ReplyReader<T> reader)
       throws IOException, InterruptedException {
     StringJoiner query = new StringJoiner("&", "?", "");
     parameters.forEach(
@@ -64,11 +75,11 @@ public final class JsonClient {
             query.add(name + "=" + URLEncoder.encode(value.toString(), StandardCharsets.UTF_8));
           }
         });
-    return sendWithFailover(path + query, null);
+    return sendWithFailover(path + query, null, reader);
   }
 
   public JsonNode post(String path, JsonNode body) throws IOException, InterruptedException {
-    return sendWithFailover(path, body);
+    return sendWithFailover(path, body, JsonClient::readTree);
   }
 
   /** A copy of the request that arrives after this call has ended undoes no later request. */
@@ -82,12 +93,12 @@ public final class JsonClient {
                 body.deepCopy().set("sequence", post("/v1/sequence", request).get("sequence"))));
   }
 
-  private JsonNode sendWithFailover(String target, @Nullable JsonNode body)
+  private <T> T sendWithFailover(String target, @Nullable JsonNode body, ReplyReader<T> reader)
       throws IOException, InterruptedException {
     Long deadlineNanos = null;
     while (true) {
       try {
-        return sendWhileHealthy(urls.get(urlIndex), target, body);
+        return sendWhileHealthy(urls.get(urlIndex), target, body, reader);
       } catch (IOException | NomadtreeException e) {
         if (deadlineNanos == null) {
           deadlineNanos = System.nanoTime() + retryTimeout.toNanos();
@@ -111,9 +122,10 @@ public final class JsonClient {
   /**
    * A request can take long, so only a second one tells a paused node from one that works on it.
    */
-  private JsonNode sendWhileHealthy(String url, String target, @Nullable JsonNode body)
+  private <T> T sendWhileHealthy(
+      String url, String target, @Nullable JsonNode body, ReplyReader<T> reader)
       throws IOException, InterruptedException {
-    FutureTask<JsonNode> reply = new FutureTask<>(() -> send(url + target, body));
+    FutureTask<T> reply = new FutureTask<>(() -> send(url + target, body, reader));
     Thread.startVirtualThread(reply);
     try {
       while (true) {
@@ -152,7 +164,8 @@ public final class JsonClient {
     }
   }
 
-  private JsonNode send(String url, @Nullable JsonNode body) throws IOException {
+  private <T> T send(String url, @Nullable JsonNode body, ReplyReader<T> reader)
+      throws IOException {
     HttpURLConnection connection = connections.openConnection(url, READ_TIMEOUT_MILLIS);
     if (body != null) {
       connection.setRequestProperty("Content-Type", "application/json");
@@ -168,10 +181,10 @@ public final class JsonClient {
       if (input == null || !"application/json".equals(connection.getContentType())) {
         throw createForeignReplyFailure(statusCode);
       }
-      JsonNode reply = Json.parse(input.readAllBytes());
       if (isSuccess) {
-        return reply;
+        return reader.readReply(input);
       }
+      JsonNode reply = readTree(input);
       // A gateway can have JSON errors of its own.
       var code = ErrorCode.getDescriptor().findValueByName(reply.path("code").asText());
       if (code == null) {
@@ -179,6 +192,10 @@ public final class JsonClient {
       }
       throw new NomadtreeException(ErrorCode.valueOf(code), reply.path("message").asText());
     }
+  }
+
+  private static JsonNode readTree(InputStream body) throws IOException {
+    return Json.parse(body.readAllBytes());
   }
 
   private static IOException createForeignReplyFailure(int statusCode) {

@@ -58,17 +58,20 @@ public final class FeedCommand extends JsonLinesCommand {
     query.put("waitMillis", isFollowing ? ApiLimits.MAX_SILENCE_MILLIS : 0);
     JsonNode page;
     do {
-      page = client.get("/v1/feed", query);
-      // Only now, so that a wrong URL or authority still ends the command.
-      if (isFollowing) {
-        client.retryWithoutTimeout(this::reportRetry);
+      try (SpooledPage reply =
+          client.get("/v1/feed", query, body -> SpooledPage.read(body, "events"))) {
+        page = reply.members();
+        // Only now, so that a wrong URL or authority still ends the command.
+        if (isFollowing) {
+          client.retryWithoutTimeout(this::reportRetry);
+        }
+        // The acknowledgement below clears lostAfter.
+        if (page.has("lostAfter")) {
+          ObjectNode notice = Json.createObject().put("lostAfter", page.get("lostAfter").asText());
+          printItems(List.of(notice));
+        }
+        printItems(reply);
       }
-      // The acknowledgement below clears lostAfter.
-      if (page.has("lostAfter")) {
-        ObjectNode notice = Json.createObject().put("lostAfter", page.get("lostAfter").asText());
-        printItems(List.of(notice));
-      }
-      printItems(page.get("events"));
       String pageCursor = page.get("cursor").textValue();
       if (consumer != null) {
         client.postWithSequence(

@@ -38,4 +38,10 @@ abstract class JsonLinesCommand implements Callable<Integer> {
     items.forEach(item -> output.println(Json.formatAscii(item)));
     Main.checkOutput(spec.commandLine());
   }
+
+  /** As {@link #printItems(Iterable)}. */
+  void printItems(SpooledPage page) throws IOException {
+    page.writeLines(spec.commandLine().getOut());
+    Main.checkOutput(spec.commandLine());
+  }
 }

@@ -1,18 +1,22 @@
 package io.nomadtree.server.json;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.core.StreamWriteFeature;
 import com.fasterxml.jackson.core.json.JsonWriteFeature;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectReader;
 import com.fasterxml.jackson.databind.ObjectWriter;
 import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.POJONode;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.io.Writer;
 import java.util.Iterator;
@@ -52,6 +56,40 @@ public final class Json {
   /** As {@link #format(JsonNode)}, but the result is the same in every locale's encoding. */
   public static String formatAscii(JsonNode value) {
     return format(MAPPER.writer().with(JsonWriteFeature.ESCAPE_NON_ASCII), value);
+  }
+
+  /**
+   * Reads an object in constant memory for its array {@code key}: each item goes to {@code output}
+   * as a line of {@link #formatAscii}. Returns the other members.
+   */
+  public static ObjectNode splitItems(InputStream input, String key, Writer output)
+      throws IOException {
+    ObjectWriter writer =
+        MAPPER.writer().with(JsonWriteFeature.ESCAPE_NON_ASCII).withRootValueSeparator("");
+    ObjectReader reader = MAPPER.reader().without(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
+    ObjectNode members = createObject();
+    try (JsonParser parser = MAPPER.createParser(input);
+        JsonGenerator generator =
+            writer.without(JsonGenerator.Feature.AUTO_CLOSE_TARGET).createGenerator(output)) {
+      if (parser.nextToken() != JsonToken.START_OBJECT) {
+        throw new IOException("the reply is not a JSON object");
+      }
+      for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
+        if (parser.nextToken() != JsonToken.START_ARRAY || !name.equals(key)) {
+          members.set(name, reader.<JsonNode>readTree(parser));
+          continue;
+        }
+        int depth = parser.getParsingContext().getNestingDepth();
+        while (parser.nextToken() != JsonToken.END_ARRAY
+            || parser.getParsingContext().getNestingDepth() >= depth) {
+          generator.copyCurrentEventExact(parser);
+          if (parser.getParsingContext().getNestingDepth() == depth) {
+            generator.writeRaw('\n');
+          }
+        }
+      }
+    }
+    return members;
   }
 
   /** Sorts keys, and does not expand exponents, which the input may have made huge. */
