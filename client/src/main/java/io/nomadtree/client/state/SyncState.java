@@ -9,18 +9,23 @@ import io.nomadtree.client.store.OutboxEntry;
 import io.nomadtree.client.store.StoreException;
 import io.nomadtree.core.Limits;
 import io.nomadtree.core.NomadtreeException;
+import io.nomadtree.core.Scope;
+import io.nomadtree.core.TreePaths;
 import io.nomadtree.protocol.Claim;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.Resolution;
 import io.nomadtree.protocol.RuleSet;
+import io.nomadtree.protocol.Subscription;
 import io.nomadtree.protocol.SyncEnd;
 import io.nomadtree.protocol.SyncRequest;
 import io.nomadtree.protocol.Verdict;
 import io.nomadtree.protocol.VerdictStatus;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 
 /**
@@ -247,8 +252,16 @@ public final class SyncState {
           try {
             store.applyDownload(advanceState(state, end), chunks, cursor.isEmpty());
           } catch (StoreException e) {
-            // The store has cleared its cursor, so the next request downloads the whole scope.
-            throw e.getKind() == StoreException.Kind.REPLICA_DAMAGED
+            // Removing nodes in place needs space for each. A new file needs it only for the rest.
+            boolean needsNewFile =
+                e.getKind() == StoreException.Kind.NO_SPACE
+                    && !cursor.isEmpty()
+                    && !coversScope(end.getScopeList(), state.getScopeList());
+            if (needsNewFile) {
+              store.discardStagedChunks(state.toBuilder().clearCursor().clearResumeToken().build());
+            }
+            // Without a cursor, the next request downloads the whole scope.
+            throw needsNewFile || e.getKind() == StoreException.Kind.REPLICA_DAMAGED
                 ? new NomadtreeException(ErrorCode.UNAVAILABLE, String.valueOf(e.getMessage()), e)
                 : e;
           }
@@ -296,5 +309,20 @@ public final class SyncState {
           ErrorCode.UNAVAILABLE, "the cache was reset during the download");
     }
     return state;
+  }
+
+  private static boolean coversScope(List<Subscription> scope, List<Subscription> formerScope) {
+    Set<Subscription> unchanged = new HashSet<>(scope);
+    Scope root = Scope.of(scope);
+    for (Subscription former : formerScope) {
+      Scope subtree = root;
+      for (String name : TreePaths.parse(former.getPath())) {
+        subtree = subtree == null ? null : subtree.getChild(name);
+      }
+      if (!unchanged.contains(former) && (subtree == null || !subtree.carriesWholeSubtree())) {
+        return false;
+      }
+    }
+    return true;
   }
 }

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +18,7 @@ final class ReplicaFiles implements AutoCloseable {
 
   static final SqliteTable TABLE = new SqliteTable("replica", "number INTEGER NOT NULL");
   static final String PREFIX = "replica-";
+  private static final int MIN_COMPACTED_PAGE_COUNT = 256;
 
   private final Path directory;
   private final SqliteDatabase main;
@@ -99,6 +101,26 @@ final class ReplicaFiles implements AutoCloseable {
   /** Returns whether the recorded file exists, but {@link #load} could not read it. */
   boolean hasUnreadableFile() {
     return unreadableFile != null && Files.exists(unreadableFile);
+  }
+
+  /** Returns whether most pages of the current file are unused, as after a large removal. */
+  boolean isSparse() {
+    if (database == null || number == MAIN_FILE) {
+      return false;
+    }
+    long freePageCount = database.query("PRAGMA freelist_count", row -> row.getLong(1)).get(0);
+    return freePageCount >= MIN_COMPACTED_PAGE_COUNT
+        && 2 * freePageCount > database.query("PRAGMA page_count", row -> row.getLong(1)).get(0);
+  }
+
+  /** Returns the unused pages of the current file to the file system. */
+  void compact() {
+    SqliteDatabase current = Objects.requireNonNull(database);
+    try {
+      current.update("VACUUM");
+    } finally {
+      current.trimLog();
+    }
   }
 
   void deleteOtherFiles() {

@@ -347,17 +347,22 @@ public final class SqliteStore implements DeviceStore {
             current = next;
           }
         });
-    refreshIndexes();
     if (download.exists()) {
       download.delete();
     }
+    maintainReplica();
   }
 
-  private void refreshIndexes() {
+  private void maintainReplica() {
     try {
+      if (replicas.isSparse()) {
+        // A compaction can change the row IDs that the loaded indexes refer to.
+        indexes.clear();
+        replicas.compact();
+      }
       indexes.refresh(Objects.requireNonNull(replicas.findDatabase()));
     } catch (StoreException e) {
-      // The download is durable. The next query meets the failure again, and reports it.
+      // The download is durable. The next query reports a failure that affects it.
     }
   }
 

@@ -76,6 +76,29 @@ class StoreRecoveryTest extends TabletTestBase {
     assertThat(tablet.getField("~/west/acme", "total")).isEqualTo("2");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void freesSpaceOfRemovedSubscription(boolean isDiskFull) throws Exception {
+    mountDisk("24m");
+    office.commit(formatRandomInserts("~/east", 3000, 500));
+    syncWest();
+    tablet.execute("{'command':'subscribe','paths':['~/west','~/east']}");
+    tablet.sync();
+    tablet.transact(ORDER);
+    openTablet(store);
+    if (isDiskFull) {
+      long fillerBytes = Files.getFileStore(disk).getUsableSpace() - 400_000;
+      Files.write(disk.resolve("filler"), new byte[(int) fillerBytes]);
+    }
+    long freeBytes = Files.getFileStore(disk).getUsableSpace();
+    tablet.execute("{'command':'subscribe','paths':['~/west']}");
+
+    assertThat(tablet.sync()).hasSize(1);
+
+    assertThat(tablet.getField("~/west/acme", "total")).isEqualTo("1");
+    assertThat(Files.getFileStore(disk).getUsableSpace()).isGreaterThan(freeBytes + 1_000_000);
+  }
+
   @Test
   void savesAndUploadsOrdersWhileAnotherProgramTakesAllFreeSpace() throws Exception {
     mountDisk();
@@ -241,8 +264,12 @@ class StoreRecoveryTest extends TabletTestBase {
   }
 
   private void mountDisk() throws Exception {
+    mountDisk("8m");
+  }
+
+  private void mountDisk(String size) throws Exception {
     Process mount =
-        new ProcessBuilder("mount", "-t", "tmpfs", "-o", "size=8m", "tmpfs", disk.toString())
+        new ProcessBuilder("mount", "-t", "tmpfs", "-o", "size=" + size, "tmpfs", disk.toString())
             .start();
     isMounted = mount.waitFor() == 0;
     assumeTrue(isMounted, "mounting a tmpfs needs root");
