@@ -56,3 +56,13 @@ A certificate without `clientAuth` is still accepted, because it works on a sing
 `cluster status` asked the other nodes at their internal addresses, and concluded "no leader" from its own reachability. It now
 takes their answers from `/v1/cluster/overview`. A URL that the user gave keeps its error, because devices may use it too.
 `salvage` still asks directly, since it needs a connection to each node.
+
+## Large events, full tablets and rejected headers
+
+- **A feed event larger than the command's heap.** `feed` held a page as bytes, as a tree and as a string. Streaming it straight to the output was rejected: a reply that is
+  cut off would leave half a line, and its retry would repeat lines. Each attempt now copies the events token by token into a temporary file, which is printed once it is whole.
+- **Subscribing to less on a full disk.** A removal in place writes each removed page to SQLite's log. If that fails for lack of space and the new scope does not cover the old one, the sync
+  downloads the rest into a new file. The first condition was "a subscription is no longer listed". It also matched a scope that had been widened from `/a/b` to `/a`, and a test caught that.
+  Erasing the replica first was rejected, because a dropped link would leave the rep without data. A replica with over half of its pages unused is vacuumed, which returns the space.
+- **A proxy that rejects a long token** answers 400 or 431, which counted as being offline for ever. These are now `MALFORMED`. `LIMIT_EXCEEDED` would have made the SDKs halve their batches
+  and invalidate a large transaction, and `UNAUTHENTICATED` would have signed the rep out. A 403 or a TLS failure can come from a captive portal, so it stays transient, and `LiveSync` exposes it.

@@ -93,6 +93,22 @@ test("divides an upload that a proxy rejects, and names the limit for one transa
   ]);
 });
 
+test("reports a proxy that rejects the headers, and keeps the outbox", async () => {
+  const { openRep, acme } = await createTree();
+  let isRejecting = false;
+  const rep = await openRep({
+    fetch: async (url, init) =>
+      isRejecting ? new Response("<h1>Header too large</h1>", { status: 400 }) : fetch(url, init),
+  });
+  await queueOrders(rep, acme, 1, 50_000);
+  isRejecting = true;
+
+  await expect(rep.sync()).rejects.toThrow(/header limit/);
+
+  isRejecting = false;
+  expect(await syncDevice(rep)).toEqual(["committed"]);
+});
+
 test("uploads the outbox in one request after an outage, which ends during a probe", async () => {
   const { openRep, acme } = await createTree();
   const link = new FaultyLink();

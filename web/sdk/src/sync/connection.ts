@@ -232,13 +232,25 @@ async function parseError(response: Response, parts: BodyParts): Promise<Nomadtr
   return new ServerError(detail, /^[0-9]{1,9}$/.test(retryAfter) ? Number(retryAfter) * 1000 : 0);
 }
 
-/** A reply from a proxy or a captive portal is transient, unless it rejects the size. */
+/** A reply from a proxy or a captive portal is transient, unless it rejects the request's form. */
 function describeForeignReply(status: number): ErrorDetail {
-  const [code, message] =
-    status === 413
-      ? [ErrorCode.LIMIT_EXCEEDED, "HTTP status 413: the request exceeds the size limit of a proxy"]
-      : [ErrorCode.UNAVAILABLE, `HTTP status ${status} without a nomadtree reply`];
-  return create(ErrorDetailSchema, { code, message });
+  const createDetail = (code: ErrorCode, text: string) =>
+    create(ErrorDetailSchema, { code, message: `HTTP status ${status}${text}` });
+  switch (status) {
+    case 413:
+      return createDetail(
+        ErrorCode.LIMIT_EXCEEDED,
+        ": the request exceeds the size limit of a proxy",
+      );
+    case 400:
+    case 431:
+      return createDetail(
+        ErrorCode.MALFORMED,
+        ": a proxy rejected the request; the token may exceed its header limit",
+      );
+    default:
+      return createDetail(ErrorCode.UNAVAILABLE, " without a nomadtree reply");
+  }
 }
 
 function isProtobuf(response: Response): boolean {

@@ -56,6 +56,7 @@ public final class LiveSync implements AutoCloseable {
   /** A sync is due while the device's watermark is below it. */
   private long requiredWatermark = UNCONDITIONAL;
 
+  private volatile @Nullable Exception connectionFailure;
   private boolean hasReportedFailure;
   private boolean isClosed;
 
@@ -80,6 +81,14 @@ public final class LiveSync implements AutoCloseable {
     live.watchThread.start();
     live.syncThread.start();
     return live;
+  }
+
+  /**
+   * Returns why the device is offline, such as an unreachable node, an expired certificate or a
+   * proxy's status. It is null while a stream is open, and before the first attempt has ended.
+   */
+  public @Nullable Exception getConnectionFailure() {
+    return connectionFailure;
   }
 
   /**
@@ -192,6 +201,7 @@ public final class LiveSync implements AutoCloseable {
         cancelObsoleteStream();
         Exception failure = readStream(opened, failover);
         if (target.equals(getTarget())) {
+          connectionFailure = failure;
           options.clock().sleep(failover.recordFailure(failure));
         }
       }
@@ -206,6 +216,7 @@ public final class LiveSync implements AutoCloseable {
             if (frame.hasError()) {
               throw new NomadtreeException(frame.getError());
             }
+            connectionFailure = null;
             // The next stream again gets the shortest timeout for its first frame.
             failover.setTimeoutCount(0);
             failover.recordProgress();

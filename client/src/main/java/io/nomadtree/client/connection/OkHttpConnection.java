@@ -247,16 +247,29 @@ public final class OkHttpConnection implements Connection {
         : new NomadtreeException(detail);
   }
 
-  /** A reply from a proxy or a captive portal is transient, unless it rejects the size. */
+  /**
+   * A reply from a proxy or a captive portal is transient, unless it rejects the request's form.
+   */
   private static ErrorDetail describeForeignReply(int status) {
-    boolean isTooLarge = status == 413;
-    return ErrorDetail.newBuilder()
-        .setCode(isTooLarge ? ErrorCode.LIMIT_EXCEEDED : ErrorCode.UNAVAILABLE)
-        .setMessage(
-            isTooLarge
-                ? "HTTP status 413: the request exceeds the size limit of a proxy"
-                : "HTTP status " + status + " without a nomadtree reply")
-        .build();
+    ErrorDetail.Builder detail = ErrorDetail.newBuilder();
+    switch (status) {
+      case 413 ->
+          detail
+              .setCode(ErrorCode.LIMIT_EXCEEDED)
+              .setMessage("HTTP status 413: the request exceeds the size limit of a proxy");
+      case 400, 431 ->
+          detail
+              .setCode(ErrorCode.MALFORMED)
+              .setMessage(
+                  "HTTP status "
+                      + status
+                      + ": a proxy rejected the request; the token may exceed its header limit");
+      default ->
+          detail
+              .setCode(ErrorCode.UNAVAILABLE)
+              .setMessage("HTTP status " + status + " without a nomadtree reply");
+    }
+    return detail.build();
   }
 
   private static boolean isProtobuf(Response response) {

@@ -102,6 +102,20 @@ class OkHttpConnectionTest {
   }
 
   @Test
+  void treatsRejectedHeadersAsPermanent() {
+    HttpHandler handler =
+        exchange -> {
+          exchange.sendResponseHeaders(431, -1);
+          exchange.close();
+        };
+
+    assertThatThrownBy(() -> sync(handler))
+        .hasMessageContaining("header limit")
+        .isInstanceOfSatisfying(
+            NomadtreeException.class, e -> assertThat(e.isTransient()).isFalse());
+  }
+
+  @Test
   void endsASilentStreamAtEitherTimeout() {
     server.createContext("/v1/sync", exchange -> startReply(exchange, 200).flush());
 
