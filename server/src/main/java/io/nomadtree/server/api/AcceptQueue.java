@@ -3,20 +3,25 @@ package io.nomadtree.server.api;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.EventLoop;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.concurrent.CompletableFuture;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
 /**
  * The handler of a listening socket. It passes accepted connections to the event loops only as fast
  * as those run their TLS handshakes, so a flood of connections does not delay the replies on
  * established ones. It passes the newest first: under overload, the client of an old connection has
- * already timed out. It runs on the acceptor's thread.
+ * already timed out. It runs on the listening socket's event loop.
  */
 final class AcceptQueue extends ChannelInboundHandlerAdapter {
   /** The connections that one iteration of an event loop can start. */
   private static final int WINDOW_PER_EVENT_LOOP = 16;
+
+  /** An event loop returns its part of the window in steps of this size, which saves wake-ups. */
+  private static final int WINDOW_STEP = WINDOW_PER_EVENT_LOOP / 2;
 
   private static final long MAX_WAIT_NANOS = TimeUnit.SECONDS.toNanos(10);
   private static final int MIN_CAPACITY = 64;
@@ -26,19 +31,10 @@ final class AcceptQueue extends ChannelInboundHandlerAdapter {
   private final ConnectionTable connections;
   private final int capacity;
   private final Deque<Accepted> queue = new ArrayDeque<>();
-  private final CompletableFuture<Void> listening;
+  private final Map<EventLoop, Integer> unreturnedCountsByLoop = new HashMap<>();
   private int remainingWindow;
 
-  /**
-   * Connections wait for {@code listening}, because Vert.x binds before it has an event loop for
-   * them.
-   */
-  AcceptQueue(
-      ConnectionTable connections,
-      int maxConnectionCount,
-      int eventLoopCount,
-      CompletableFuture<Void> listening) {
-    this.listening = listening;
+  AcceptQueue(ConnectionTable connections, int maxConnectionCount, int eventLoopCount) {
     this.connections = connections;
     capacity = computeCapacity(maxConnectionCount);
     remainingWindow = WINDOW_PER_EVENT_LOOP * eventLoopCount;
@@ -46,11 +42,6 @@ final class AcceptQueue extends ChannelInboundHandlerAdapter {
 
   static int computeCapacity(int maxConnectionCount) {
     return Math.max(MIN_CAPACITY, maxConnectionCount / 8);
-  }
-
-  @Override
-  public void handlerAdded(ChannelHandlerContext context) {
-    var _ = listening.thenRunAsync(() -> dispatchConnections(context), context.executor());
   }
 
   @Override
@@ -73,7 +64,7 @@ final class AcceptQueue extends ChannelInboundHandlerAdapter {
             || System.nanoTime() - queue.getFirst().acceptNanos > MAX_WAIT_NANOS)) {
       closeOldest();
     }
-    while (listening.isDone() && remainingWindow > 0 && !queue.isEmpty()) {
+    while (remainingWindow > 0 && !queue.isEmpty()) {
       Channel channel = queue.removeLast().channel;
       // After a pause, the kernel's backlog is full of these.
       if (SocketTransport.isClosedByClient(channel)) {
@@ -84,9 +75,16 @@ final class AcceptQueue extends ChannelInboundHandlerAdapter {
       // During a shutdown, the next handler closes the channel instead of registering it.
       if (channel.isOpen()) {
         remainingWindow--;
-        // Unlike a plain task, a scheduled one runs only after the loop has polled its sockets.
-        var _ = channel.eventLoop().schedule(() -> openWindow(context), 1, TimeUnit.MILLISECONDS);
+        countStart(context, channel.eventLoop());
       }
+    }
+  }
+
+  private void countStart(ChannelHandlerContext context, EventLoop loop) {
+    if (unreturnedCountsByLoop.merge(loop, 1, Integer::sum) == WINDOW_STEP) {
+      unreturnedCountsByLoop.put(loop, 0);
+      // Unlike a plain task, a scheduled one runs only after the loop has polled its sockets.
+      var _ = loop.schedule(() -> openWindow(context), 1, TimeUnit.MILLISECONDS);
     }
   }
 
@@ -95,7 +93,7 @@ final class AcceptQueue extends ChannelInboundHandlerAdapter {
         .executor()
         .execute(
             () -> {
-              remainingWindow++;
+              remainingWindow += WINDOW_STEP;
               dispatchConnections(context);
             });
   }

@@ -1,46 +1,33 @@
 package io.nomadtree.server.api;
 
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.EventLoopGroup;
+import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpRequestDecoder;
+import io.netty.handler.codec.http.HttpResponseEncoder;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.util.concurrent.Future;
 import io.nomadtree.server.auth.TokenIssuer;
 import io.nomadtree.server.auth.TokenVerifier;
 import io.nomadtree.server.metrics.NodeMetrics;
 import io.nomadtree.server.network.ListenException;
 import io.nomadtree.server.network.TlsFiles;
-import io.nomadtree.server.runtime.Failures;
 import io.nomadtree.server.sync.NodeService;
-import io.vertx.core.Context;
-import io.vertx.core.Deployable;
-import io.vertx.core.DeploymentOptions;
-import io.vertx.core.Future;
-import io.vertx.core.Vertx;
-import io.vertx.core.VertxOptions;
-import io.vertx.core.buffer.Buffer;
-import io.vertx.core.file.FileSystemOptions;
-import io.vertx.core.http.HttpServer;
-import io.vertx.core.http.HttpServerOptions;
-import io.vertx.core.net.OpenSSLEngineOptions;
-import io.vertx.core.net.PemKeyCertOptions;
-import io.vertx.core.net.ServerSSLOptions;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.nio.file.Files;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Serves a {@link NodeService} over HTTP/1.1, as docs/reference/protocol.md describes. */
 public final class ApiServer implements AutoCloseable {
-  private static final Logger LOGGER = LoggerFactory.getLogger(ApiServer.class);
-  private static final int IDLE_TIMEOUT_SECONDS = 120;
-  private static final int ACCEPT_BACKLOG = 4_096;
   private static final int MAX_HEADER_BYTES = TokenIssuer.MAX_TOKEN_LENGTH + 4_096;
   private static final long PERMIT_EXPIRY_INTERVAL_MILLIS = 250;
   private static final long DESCRIPTOR_COUNT_INTERVAL_MILLIS = 1_000;
@@ -48,43 +35,35 @@ public final class ApiServer implements AutoCloseable {
   /** Holds the longest path, 128 names of 255 bytes, with every byte percent-encoded. */
   private static final int MAX_REQUEST_LINE_BYTES = 128 << 10;
 
+  private static final int USUAL_HEADER_BYTES = 1 << 10;
   private static final int MAX_BODY_PART_BYTES = 64 << 10;
 
   private final int threadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 8);
-  private final CompletableFuture<Void> listening = new CompletableFuture<>();
-  private final Vertx vertx;
+  private final EventLoopGroup eventLoops = SocketTransport.createEventLoops(threadCount);
+  private final HttpDecoderConfig decoderConfiguration =
+      new HttpDecoderConfig()
+          .setMaxInitialLineLength(MAX_REQUEST_LINE_BYTES)
+          .setMaxHeaderSize(MAX_HEADER_BYTES)
+          .setMaxChunkSize(MAX_BODY_PART_BYTES)
+          .setInitialBufferSize(USUAL_HEADER_BYTES);
   private final ExecutorService codecPool;
   private final ApiLimits limits;
+  private final ConnectionTable connections;
   private final RequestRouter router;
   private final NodeMetrics metrics = new NodeMetrics();
-  private final List<HttpServer> servers = new CopyOnWriteArrayList<>();
+  private volatile @Nullable SslContext tlsContext;
+  private volatile @Nullable Channel listener;
 
   /** Creates a server for {@code service} and for further routes of the node. */
   public ApiServer(
       NodeService service, Routes routes, TokenVerifier tokenVerifier, ApiLimits limits) {
     this.limits = limits;
-    ConnectionTable connections = new ConnectionTable(limits.maxConnections());
-    vertx =
-        Vertx.builder()
-            .withTransport(
-                SocketTransport.createTransport(
-                    () ->
-                        new AcceptQueue(
-                            connections, limits.maxConnections(), threadCount, listening)))
-            .with(
-                new VertxOptions()
-                    .setEventLoopPoolSize(threadCount)
-                    .setFileSystemOptions(
-                        new FileSystemOptions()
-                            .setFileCachingEnabled(false)
-                            .setClassPathResolvingEnabled(false)))
-            .build();
-    vertx.exceptionHandler(ApiServer::reportUnhandledFailure);
+    connections = new ConnectionTable(limits.maxConnections());
     codecPool = startCodecPool(threadCount + 1);
     Admission admission =
         new Admission(limits, () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()));
     admission.exportGauges(metrics);
-    vertx.setPeriodic(PERMIT_EXPIRY_INTERVAL_MILLIS, _ -> admission.applyTimeouts());
+    runPeriodically(admission::applyTimeouts, PERMIT_EXPIRY_INTERVAL_MILLIS);
     DescriptorBudget descriptors = DescriptorBudget.createForProcess(limits.maxConnections());
     Runnable limitUpdate =
         () -> {
@@ -93,7 +72,7 @@ public final class ApiServer implements AutoCloseable {
           admission.setConnectionLimit(limit);
         };
     limitUpdate.run();
-    vertx.setPeriodic(DESCRIPTOR_COUNT_INTERVAL_MILLIS, _ -> codecPool.execute(limitUpdate));
+    runPeriodically(() -> codecPool.execute(limitUpdate), DESCRIPTOR_COUNT_INTERVAL_MILLIS);
     router =
         new RequestRouter(
             service,
@@ -109,43 +88,77 @@ public final class ApiServer implements AutoCloseable {
 
   /** Accepts connections on {@code address}, which must have a port, on all event loops. */
   public void listen(InetSocketAddress address, @Nullable TlsFiles tls) throws IOException {
-    HttpServerOptions options = createOptions(address, tls);
-    try {
-      awaitResult(
-          vertx.deployVerticle(
-              () -> new Listener(options), new DeploymentOptions().setInstances(threadCount)));
-      listening.complete(null);
-    } catch (CompletionException e) {
-      throw new ListenException(address, e);
+    if (tls != null) {
+      loadTlsFiles(tls);
     }
+    ChannelFuture binding =
+        SocketTransport.createBootstrap(eventLoops)
+            .handler(new AcceptQueue(connections, limits.maxConnections(), threadCount))
+            .childHandler(
+                new ChannelInitializer<>() {
+                  @Override
+                  protected void initChannel(Channel channel) {
+                    addHandlers(channel);
+                  }
+                })
+            .bind(address)
+            .awaitUninterruptibly();
+    if (!binding.isSuccess()) {
+      throw new ListenException(address, binding.cause());
+    }
+    listener = binding.channel();
   }
 
   /** Has new connections use the current content of {@code tls}. */
   public void loadTlsFiles(TlsFiles tls) throws IOException {
-    ServerSSLOptions options = createTlsOptions(tls).getSslOptions();
-    for (HttpServer server : servers) {
-      awaitResult(server.updateSSLOptions(options));
-    }
+    tlsContext = tls.createApiContext();
   }
 
   /** Stops accepting requests, and gives those in progress up to {@code timeout} to end. */
   public void drainRequests(Duration timeout) {
-    awaitResult(
-        Future.join(
-            servers.stream()
-                .map(server -> server.shutdown(timeout.toMillis(), TimeUnit.MILLISECONDS))
-                .toList()));
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    if (listener != null) {
+      var _ = listener.close().awaitUninterruptibly();
+    }
+    List<Channel> channels = connections.listChannels();
+    channels.forEach(
+        channel -> channel.pipeline().fireUserEventTriggered(HttpConnection.DRAIN_EVENT));
+    for (Channel channel : channels) {
+      Future<?> closure = channel.closeFuture();
+      if (!closure.awaitUninterruptibly(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS)) {
+        ConnectionTable.abortChannel(channel);
+      }
+    }
   }
 
   @Override
   public void close() {
-    awaitResult(vertx.close());
+    var _ = eventLoops.shutdownGracefully(0, 0, TimeUnit.SECONDS).awaitUninterruptibly();
     codecPool.shutdown();
   }
 
-  private static void reportUnhandledFailure(Throwable failure) {
-    Failures.escalateLinkageError(failure);
-    LOGGER.error("A task of an event loop failed", failure);
+  private void addHandlers(Channel channel) {
+    SslContext tls = tlsContext;
+    if (tls != null) {
+      SslHandler handler = tls.newHandler(channel.alloc());
+      // HttpConnection has the timer.
+      handler.setHandshakeTimeoutMillis(0);
+      channel.pipeline().addLast("tls", handler);
+    }
+    channel
+        .pipeline()
+        .addLast("decoder", new HttpRequestDecoder(decoderConfiguration))
+        .addLast("encoder", new HttpResponseEncoder())
+        .addLast(
+            "connection",
+            new HttpConnection(
+                channel, router::routeRequest, limits.stallTimeoutMillis(), tls != null));
+  }
+
+  private void runPeriodically(Runnable task, long intervalMillis) {
+    var _ =
+        eventLoops.scheduleWithFixedDelay(
+            task, intervalMillis, intervalMillis, TimeUnit.MILLISECONDS);
   }
 
   /** A thread that a download's task started would inherit that thread's nice value. */
@@ -160,71 +173,5 @@ public final class ApiServer implements AutoCloseable {
             Thread.ofPlatform().daemon().name("codec-", 1).factory());
     pool.prestartAllCoreThreads();
     return pool;
-  }
-
-  private HttpServerOptions createOptions(InetSocketAddress address, @Nullable TlsFiles tls)
-      throws IOException {
-    return (tls == null ? new HttpServerOptions() : createTlsOptions(tls))
-        .setHost(address.getAddress().getHostAddress())
-        .setPort(address.getPort())
-        .setTcpNoDelay(true)
-        .setReuseAddress(true)
-        .setAcceptBacklog(ACCEPT_BACKLOG)
-        .setIdleTimeout(IDLE_TIMEOUT_SECONDS)
-        .setMaxInitialLineLength(MAX_REQUEST_LINE_BYTES)
-        .setMaxHeaderSize(MAX_HEADER_BYTES)
-        .setMaxChunkSize(MAX_BODY_PART_BYTES)
-        .setHttp2ClearTextEnabled(false)
-        .setPerFrameWebSocketCompressionSupported(false)
-        .setPerMessageWebSocketCompressionSupported(false);
-  }
-
-  private HttpServerOptions createTlsOptions(TlsFiles tls) throws IOException {
-    HttpServerOptions options =
-        new HttpServerOptions()
-            .setSsl(true)
-            .setSslHandshakeTimeout(limits.stallTimeoutMillis())
-            .setSslHandshakeTimeoutUnit(TimeUnit.MILLISECONDS)
-            .setKeyCertOptions(
-                new PemKeyCertOptions()
-                    .setCertValue(Buffer.buffer(Files.readAllBytes(tls.certificateFile())))
-                    .setKeyValue(Buffer.buffer(Files.readAllBytes(tls.keyFile()))));
-    // BoringSSL's handshake takes a fraction of the CPU of the JDK's.
-    if (OpenSSLEngineOptions.isAvailable()) {
-      options.setSslEngineOptions(new OpenSSLEngineOptions());
-    }
-    return options;
-  }
-
-  private static void awaitResult(Future<?> future) {
-    future.toCompletionStage().toCompletableFuture().join();
-  }
-
-  /** Serves the connections of one event loop. */
-  private final class Listener implements Deployable {
-    private final HttpServerOptions options;
-
-    Listener(HttpServerOptions options) {
-      this.options = options;
-    }
-
-    @Override
-    public Future<?> deploy(Context context) {
-      HttpServer server =
-          vertx
-              .createHttpServer(options)
-              .exceptionHandler(Listener::logConnectionFailure)
-              .connectionHandler(
-                  connection -> connection.exceptionHandler(Listener::logConnectionFailure))
-              .requestHandler(request -> router.routeRequest(context, request));
-      servers.add(server);
-      return server.listen();
-    }
-
-    /** Devices lose their links all the time, so this is no warning. */
-    private static void logConnectionFailure(Throwable failure) {
-      Failures.escalateLinkageError(failure);
-      LOGGER.debug("A connection failed", failure);
-    }
   }
 }

@@ -2,13 +2,12 @@ package io.nomadtree.server.api;
 
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
-import io.vertx.core.http.HttpConnection;
-import io.vertx.core.net.impl.ConnectionBase;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,11 +27,6 @@ final class ConnectionTable {
     this.maxConnectionCount = maxConnectionCount;
   }
 
-  /** Closes {@code connection} without waiting for its pending writes. */
-  static void abortConnection(HttpConnection connection) {
-    abortChannel(getChannel(connection));
-  }
-
   /** Adds {@code channel}, and runs {@code registration}, which gives it its event loop. */
   void addConnection(Channel channel, Runnable registration) {
     Channel evicted = addAndEvict(channel);
@@ -45,6 +39,11 @@ final class ConnectionTable {
 
   synchronized int countConnections() {
     return idleConnections.size() + requestCountsByBusyConnection.size();
+  }
+
+  synchronized List<Channel> listChannels() {
+    return Stream.concat(idleConnections.stream(), requestCountsByBusyConnection.keySet().stream())
+        .toList();
   }
 
   /** Changes the limit, and closes the idle connections that exceed it. */
@@ -62,15 +61,13 @@ final class ConnectionTable {
     evicted.forEach(ConnectionTable::evictChannel);
   }
 
-  synchronized void beginRequest(HttpConnection connection) {
-    Channel channel = getChannel(connection);
+  synchronized void beginRequest(Channel channel) {
     if (idleConnections.remove(channel) || requestCountsByBusyConnection.containsKey(channel)) {
       requestCountsByBusyConnection.merge(channel, 1, Integer::sum);
     }
   }
 
-  synchronized void endRequest(HttpConnection connection) {
-    Channel channel = getChannel(connection);
+  synchronized void endRequest(Channel channel) {
     if (requestCountsByBusyConnection.remove(channel, 1)) {
       idleConnections.addLast(channel);
     } else {
@@ -82,15 +79,11 @@ final class ConnectionTable {
     channel.eventLoop().execute(() -> abortChannel(channel));
   }
 
-  private static Channel getChannel(HttpConnection connection) {
-    return ((ConnectionBase) connection).channel();
-  }
-
   /**
    * A close first waits for the pending writes, which a stalled reader never takes. Closing at the
    * head of the Netty pipeline bypasses that wait.
    */
-  private static void abortChannel(Channel channel) {
+  static void abortChannel(Channel channel) {
     ChannelHandlerContext head = channel.pipeline().firstContext();
     var _ = head != null ? head.close() : channel.close();
   }

@@ -1,9 +1,8 @@
 package io.nomadtree.server.api;
 
-import io.vertx.core.http.HttpHeaders;
-import io.vertx.core.http.HttpMethod;
-import io.vertx.core.http.HttpServerRequest;
-import io.vertx.core.http.HttpServerResponse;
+import com.google.protobuf.ByteString;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMethod;
 import java.util.List;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -31,8 +30,8 @@ public record CorsPolicy(@Nullable List<String> allowedOrigins) {
   }
 
   /** Adds the headers for an allowed origin, and returns true if it has answered a preflight. */
-  boolean handleRequest(HttpServerRequest request) {
-    String origin = request.getHeader(HttpHeaders.ORIGIN);
+  boolean handleRequest(HttpCall call) {
+    String origin = call.getHeader(HttpHeaderNames.ORIGIN);
     if (origin == null) {
       return false;
     }
@@ -40,24 +39,21 @@ public record CorsPolicy(@Nullable List<String> allowedOrigins) {
         allowedOrigins == null
             ? LOOPBACK_ORIGIN.matcher(origin).matches()
             : allowedOrigins.contains(origin);
-    HttpServerResponse response = request.response().putHeader(HttpHeaders.VARY, "Origin");
+    call.setResponseHeader(HttpHeaderNames.VARY, "Origin");
     if (isAllowed) {
-      response
-          .putHeader(HttpHeaders.ACCESS_CONTROL_ALLOW_ORIGIN, origin)
-          .putHeader(HttpHeaders.ACCESS_CONTROL_EXPOSE_HEADERS, "Retry-After");
+      call.setResponseHeader(HttpHeaderNames.ACCESS_CONTROL_ALLOW_ORIGIN, origin)
+          .setResponseHeader(HttpHeaderNames.ACCESS_CONTROL_EXPOSE_HEADERS, "Retry-After");
     }
-    if (!request.method().equals(HttpMethod.OPTIONS)) {
+    if (!call.getMethod().equals(HttpMethod.OPTIONS)) {
       return false;
     }
-    var _ =
-        response
-            .setStatusCode(isAllowed ? 204 : 403)
-            .putHeader(HttpHeaders.ACCESS_CONTROL_ALLOW_METHODS, "GET, POST")
-            .putHeader(
-                HttpHeaders.ACCESS_CONTROL_ALLOW_HEADERS,
-                "Authorization, Content-Type, Content-Encoding")
-            .putHeader(HttpHeaders.ACCESS_CONTROL_MAX_AGE, PREFLIGHT_LIFETIME_SECONDS)
-            .end();
+    call.setStatus(isAllowed ? 204 : 403)
+        .setResponseHeader(HttpHeaderNames.ACCESS_CONTROL_ALLOW_METHODS, "GET, POST")
+        .setResponseHeader(
+            HttpHeaderNames.ACCESS_CONTROL_ALLOW_HEADERS,
+            "Authorization, Content-Type, Content-Encoding")
+        .setResponseHeader(HttpHeaderNames.ACCESS_CONTROL_MAX_AGE, PREFLIGHT_LIFETIME_SECONDS)
+        .sendResponse(ByteString.EMPTY);
     return true;
   }
 }

@@ -2,6 +2,9 @@ package io.nomadtree.server.api;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.protobuf.Message;
+import io.netty.channel.EventLoop;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMethod;
 import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.ErrorDetail;
@@ -15,15 +18,10 @@ import io.nomadtree.server.metrics.NodeMetrics;
 import io.nomadtree.server.runtime.HeapRegions;
 import io.nomadtree.server.sync.NodeService;
 import io.nomadtree.server.sync.SyncInput;
-import io.vertx.core.Context;
-import io.vertx.core.http.HttpHeaders;
-import io.vertx.core.http.HttpMethod;
-import io.vertx.core.http.HttpServerRequest;
-import io.vertx.core.internal.ContextInternal;
 import java.util.Arrays;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
@@ -58,28 +56,21 @@ final class Exchange {
       Principal principal, Admission.Ticket ticket, RequestDecoder decoder, byte[] body) {}
 
   private final Resources resources;
-  private final HttpServerRequest request;
-  private final Executor eventLoop;
-  private final ScheduledExecutorService timerExecutor;
-  private final BodyReader bodyReader;
-  private final StallTimer replyStallTimer;
+  private final HttpCall call;
+  private final EventLoop eventLoop;
   private final ReplyWriter writer;
   private BodyFormat replyFormat;
   private Admission.@Nullable Ticket ticket;
 
-  Exchange(Resources resources, Context context, HttpServerRequest request) {
+  Exchange(Resources resources, HttpCall call) {
     this.resources = resources;
-    this.request = request;
-    eventLoop = task -> context.runOnContext(_ -> task.run());
-    timerExecutor = ((ContextInternal) context).nettyEventLoop();
+    this.call = call;
+    eventLoop = call.getEventLoop();
     replyFormat =
-        BodyFormat.findByContentType(request.getHeader(HttpHeaders.CONTENT_TYPE))
+        BodyFormat.findByContentType(call.getHeader(HttpHeaderNames.CONTENT_TYPE))
             .orElse(BodyFormat.JSON);
-    bodyReader = new BodyReader(context.owner(), request, resources.limits);
-    replyStallTimer = new StallTimer(context.owner(), request, resources.limits);
-    writer = new ReplyWriter(request.response(), eventLoop, replyStallTimer);
-    request.pause();
-    request.response().putHeader(HttpHeaders.CONTENT_TYPE, replyFormat.getMediaType());
+    writer = new ReplyWriter(call);
+    call.setResponseHeader(HttpHeaderNames.CONTENT_TYPE, replyFormat.getMediaType());
   }
 
   <T extends Message> void serveEndpoint(Endpoint<T> endpoint) {
@@ -109,7 +100,7 @@ final class Exchange {
   }
 
   private void allowEviction(Upload upload, long clientId) {
-    upload.ticket.allowEviction(replyStallTimer, upload.principal.subject(), clientId);
+    upload.ticket.allowEviction(call.getConnection(), upload.principal.subject(), clientId);
   }
 
   /** Returns {@code reply}, or throws if there is no room for {@code byteCount} bytes. */
@@ -140,10 +131,7 @@ final class Exchange {
             .thenApplyAsync(resources.metrics::scrape, resources.codecPool)
             .thenComposeAsync(
                 text -> {
-                  request
-                      .resume()
-                      .response()
-                      .putHeader(HttpHeaders.CONTENT_TYPE, NodeMetrics.MEDIA_TYPE);
+                  call.setResponseHeader(HttpHeaderNames.CONTENT_TYPE, NodeMetrics.MEDIA_TYPE);
                   return writer.writeLastPart(text);
                 },
                 eventLoop)
@@ -174,11 +162,9 @@ final class Exchange {
   /** Ignores Content-Type, which {@code curl -d} sets to that of a form. */
   void serveJson(JsonEndpoint endpoint, JsonParameters parameters) {
     replyFormat = BodyFormat.JSON;
-    request
-        .response()
-        .putHeader(HttpHeaders.CONTENT_TYPE, replyFormat.getMediaType())
-        .putHeader(HttpHeaders.CACHE_CONTROL, "no-store");
-    String query = request.method().equals(HttpMethod.GET) ? request.uri() : null;
+    call.setResponseHeader(HttpHeaderNames.CONTENT_TYPE, replyFormat.getMediaType())
+        .setResponseHeader(HttpHeaderNames.CACHE_CONTROL, "no-store");
+    String query = call.getMethod().equals(HttpMethod.GET) ? call.getUri() : null;
     serveRequest(
         () -> new RequestDecoder(BodyFormat.JSON, false),
         upload ->
@@ -207,7 +193,7 @@ final class Exchange {
       if (!writer.isClosed()) {
         var _ = recordError(e);
         // Without the last chunk, the client cannot take the reply for a complete one.
-        ConnectionTable.abortConnection(request.connection());
+        call.getConnection().abortConnection();
       }
       return CompletableFuture.completedFuture(null);
     }
@@ -223,13 +209,13 @@ final class Exchange {
 
   private RequestDecoder createDecoder() {
     return RequestDecoder.fromHeaders(
-        request.getHeader(HttpHeaders.CONTENT_TYPE),
-        request.getHeader(HttpHeaders.CONTENT_ENCODING));
+        call.getHeader(HttpHeaderNames.CONTENT_TYPE),
+        call.getHeader(HttpHeaderNames.CONTENT_ENCODING));
   }
 
   /** By default nginx holds back frames until it has filled a buffer. */
   private void disableProxyBuffering() {
-    request.response().putHeader("X-Accel-Buffering", "no");
+    call.setResponseHeader("X-Accel-Buffering", "no");
   }
 
   private void serveRequest(
@@ -243,14 +229,14 @@ final class Exchange {
   }
 
   private CompletableFuture<Principal> authenticateRequest() {
-    String header = request.getHeader(HttpHeaders.AUTHORIZATION);
+    String header = call.getHeader(HttpHeaderNames.AUTHORIZATION);
     if (header == null
         || !header.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length())) {
       return CompletableFuture.failedFuture(
           new NomadtreeException(
               ErrorCode.UNAUTHENTICATED, "the header \"Authorization: Bearer TOKEN\" is missing"));
     }
-    return resources.tokenVerifier.verifyToken(getToken(), getTokenUse(request.path()));
+    return resources.tokenVerifier.verifyToken(getToken(), getTokenUse(call.getPath()));
   }
 
   private static TokenUse getTokenUse(String path) {
@@ -261,24 +247,26 @@ final class Exchange {
   }
 
   private String getToken() {
-    return request.getHeader(HttpHeaders.AUTHORIZATION).substring(BEARER_PREFIX.length()).strip();
+    return Objects.requireNonNull(call.getHeader(HttpHeaderNames.AUTHORIZATION))
+        .substring(BEARER_PREFIX.length())
+        .strip();
   }
 
   private CompletableFuture<Upload> readUpload(
       Principal principal, Supplier<RequestDecoder> decoderSupplier) {
     Admission.Ticket admitted = resources.admission.admitRequest(principal);
     ticket = admitted;
-    resources.connections.beginRequest(request.connection());
+    resources.connections.beginRequest(call.getConnection().getChannel());
     RequestDecoder decoder = decoderSupplier.get();
     return continueOnEventLoop(admitted.getStart())
-        .thenCompose(_ -> bodyReader.readBody(admitted::reserveMemory))
+        .thenCompose(_ -> BodyReader.readBody(call, admitted::reserveMemory))
         .thenApply(body -> new Upload(principal, admitted, decoder, body));
   }
 
   private <T> CompletableFuture<T> decodeUpload(
       Upload upload, BiFunction<byte[], LongConsumer, T> decoder) {
     if (writer.isClosed()) {
-      throw new NomadtreeException(ErrorCode.UNAVAILABLE, "the client's connection is closed");
+      throw HttpCall.createClosedError();
     }
     return CompletableFuture.supplyAsync(
         () -> decoder.apply(upload.body, upload.ticket::reserveMemory),
@@ -296,7 +284,7 @@ final class Exchange {
                 new SyncPermits(
                     resources.admission,
                     upload.ticket,
-                    timerExecutor,
+                    eventLoop,
                     writer.getCompletion(),
                     statusSender),
             meter);
@@ -336,8 +324,7 @@ final class Exchange {
   private CompletableFuture<Void> writeError(Throwable failure) {
     ErrorDetail error = recordError(failure);
     if (!writer.isClosed()) {
-      bodyReader.discardBody();
-      HttpErrors.setStatus(request.response(), error.getCode(), failure);
+      HttpErrors.setStatus(call, error.getCode(), failure);
     }
     return writer.writeLastPart(replyFormat.encodeMessage(error));
   }
@@ -351,7 +338,7 @@ final class Exchange {
   private void releaseTicket() {
     if (ticket != null) {
       ticket.release();
-      resources.connections.endRequest(request.connection());
+      resources.connections.endRequest(call.getConnection().getChannel());
     }
   }
 

@@ -4,7 +4,6 @@ import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.ErrorDetail;
 import io.nomadtree.server.runtime.Failures;
-import io.vertx.core.http.HttpServerResponse;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,16 +32,16 @@ final class HttpErrors {
         .toDetail();
   }
 
-  static void setStatus(HttpServerResponse response, ErrorCode code, Throwable failure) {
-    response.setStatusCode(getStatusCode(code));
+  static void setStatus(HttpCall call, ErrorCode code, Throwable failure) {
+    call.setStatus(getStatusCode(code));
     if (code == ErrorCode.OVERLOADED) {
       int seconds =
           Failures.unwrap(failure) instanceof QueueFullException full
               ? full.getRetryAfterSeconds()
               : DEFAULT_RETRY_AFTER_SECONDS;
-      response.putHeader("Retry-After", Integer.toString(seconds));
+      call.setResponseHeader("Retry-After", Integer.toString(seconds));
     } else if (code == ErrorCode.UNAUTHENTICATED) {
-      response.putHeader("WWW-Authenticate", "Bearer");
+      call.setResponseHeader("WWW-Authenticate", "Bearer");
     }
   }
 

@@ -2,21 +2,13 @@ package io.nomadtree.server.api;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
-import io.netty.buffer.Unpooled;
-import io.nomadtree.core.NomadtreeException;
-import io.nomadtree.protocol.ErrorCode;
-import io.vertx.core.buffer.Buffer;
-import io.vertx.core.http.HttpHeaders;
-import io.vertx.core.http.HttpServerResponse;
-import io.vertx.core.internal.buffer.BufferInternal;
-import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Writes the body of a reply with backpressure. Small parts are merged into one write. A large part
- * stays on the heap, where devices can share it, and reaches the socket buffers in slices.
+ * Writes the body of a reply with backpressure. Small parts are merged, so a usual sync's reply is
+ * one system call. A large part stays on the heap, where devices can share it, and reaches the
+ * socket buffers in slices.
  *
  * <p>Any thread can write, one call after the other's future. The futures fail with {@code
  * UNAVAILABLE} once the connection is closed, and can complete on the event loop.
@@ -24,17 +16,12 @@ import org.jspecify.annotations.Nullable;
 final class ReplyWriter {
   private static final int SLICE_BYTES = 32 << 10;
 
-  /**
-   * Vert.x reports a full queue only after 16 writes, and each slice keeps its whole chunk on the
-   * heap (journal/bugs/stalled-downloads-exceed-budget.md).
-   */
+  /** Bounds the direct memory of a stalled reader. */
   private static final int MAX_UNFINISHED_WRITE_COUNT = 2;
 
-  private final HttpServerResponse response;
-  private final Executor eventLoop;
-  private final StallTimer stallTimer;
-  private final CompletableFuture<Void> completion = new CompletableFuture<>();
+  private static final int MAX_PENDING_BYTES = MAX_UNFINISHED_WRITE_COUNT * SLICE_BYTES;
 
+  private final HttpCall call;
   private ByteString pending = ByteString.EMPTY;
   private boolean hasLastPart;
   private boolean isDrainScheduled;
@@ -43,39 +30,37 @@ final class ReplyWriter {
   // Only the event loop uses these.
   private int unfinishedWriteCount;
   private boolean isWaitingForSocket;
+  private boolean isEnded;
 
-  /** Must be called on the event loop. */
-  ReplyWriter(HttpServerResponse response, Executor eventLoop, StallTimer stallTimer) {
-    this.response = response;
-    this.eventLoop = eventLoop;
-    this.stallTimer = stallTimer;
-    response.closeHandler(_ -> handleClose());
+  ReplyWriter(HttpCall call) {
+    this.call = call;
+    var _ = call.getCompletion().exceptionally(this::failBlockedWrite);
   }
 
   /** Completes when the reply has ended, and fails if the connection closes first. */
   CompletableFuture<Void> getCompletion() {
-    return completion;
+    return call.getCompletion();
   }
 
   boolean isClosed() {
-    return completion.isCompletedExceptionally();
+    return getCompletion().isCompletedExceptionally();
   }
 
-  /** Completes when less than one slice is pending. */
+  /** Completes when less than two slices are pending. */
   CompletableFuture<Void> writePart(ByteString part) {
     return writePart(part, /* mayWait= */ false);
   }
 
-  /** If {@code mayWait}, less than a slice is sent only with a later part, in one system call. */
+  /** If {@code mayWait}, less than two slices are sent only with a later part. */
   synchronized CompletableFuture<Void> writePart(ByteString part, boolean mayWait) {
     if (isClosed()) {
-      return completion;
+      return getCompletion();
     }
     pending = pending.concat(part);
-    if (!mayWait || pending.size() >= SLICE_BYTES) {
+    if (!mayWait || pending.size() >= MAX_PENDING_BYTES) {
       scheduleDrain();
     }
-    if (pending.size() < SLICE_BYTES) {
+    if (pending.size() < MAX_PENDING_BYTES) {
       return CompletableFuture.completedFuture(null);
     }
     blockedWrite = new CompletableFuture<>();
@@ -87,47 +72,48 @@ final class ReplyWriter {
     hasLastPart = true;
     pending = pending.concat(part);
     scheduleDrain();
-    return completion;
+    return getCompletion();
   }
 
   private void scheduleDrain() {
     if (!isDrainScheduled) {
       isDrainScheduled = true;
-      eventLoop.execute(this::drainPending);
+      call.getEventLoop().execute(this::drainPending);
     }
   }
 
   private void drainPending() {
-    stallTimer.stop();
-    while (!completion.isDone() && !response.ended()) {
-      if (response.closed()) {
-        handleClose();
-      } else if (unfinishedWriteCount >= MAX_UNFINISHED_WRITE_COUNT) {
-        stallTimer.start();
+    boolean hasPending = true;
+    while (hasPending && !isEnded && !isClosed()) {
+      if (unfinishedWriteCount >= MAX_UNFINISHED_WRITE_COUNT) {
         isWaitingForSocket = true;
-        return;
-      } else if (!writeSlice()) {
-        return;
+        call.getConnection().setWaitingForClient(true);
+        break;
       }
+      hasPending = writeSlice();
+    }
+    if (!isEnded) {
+      call.flush();
     }
   }
 
   /** Returns false if nothing is pending. */
   private boolean writeSlice() {
     ByteString slice;
-    boolean isLastSlice;
     CompletableFuture<Void> unblockedWrite = null;
     synchronized (this) {
       if (pending.isEmpty() && !hasLastPart) {
         isDrainScheduled = false;
         return false;
       }
-      if (!response.headWritten()) {
-        selectFraming();
+      if (!call.isResponseStarted()) {
+        // A whole reply states its length, so that a client notices a cut also over HTTP/1.0. A
+        // streamed reply marks its own end, with a last frame or a closing bracket.
+        call.startResponse(hasLastPart ? pending.size() : -1);
       }
       slice = pending.substring(0, Math.min(pending.size(), SLICE_BYTES));
       pending = pending.substring(slice.size());
-      isLastSlice = hasLastPart && pending.isEmpty();
+      isEnded = hasLastPart && pending.isEmpty();
       if (pending.size() < SLICE_BYTES && blockedWrite != null) {
         // The writer now releases the part's memory, which a substring would keep.
         pending = UnsafeByteOperations.unsafeWrap(pending.toByteArray());
@@ -135,11 +121,11 @@ final class ReplyWriter {
         blockedWrite = null;
       }
     }
-    if (isLastSlice) {
-      endResponse(wrapBytes(slice));
+    if (isEnded) {
+      call.endResponse(slice);
     } else {
       unfinishedWriteCount++;
-      var _ = response.write(wrapBytes(slice)).onComplete(_ -> finishWrite());
+      var _ = call.writeContent(slice).addListener(write -> finishWrite(write.isSuccess()));
     }
     if (unblockedWrite != null) {
       unblockedWrite.complete(null);
@@ -147,44 +133,19 @@ final class ReplyWriter {
     return true;
   }
 
-  /**
-   * A whole reply states its length, so that a client notices a cut also over HTTP/1.0, which has
-   * no chunks. A streamed reply marks its own end, with a last frame or a closing bracket.
-   */
-  private void selectFraming() {
-    if (hasLastPart) {
-      response.putHeader(HttpHeaders.CONTENT_LENGTH, Integer.toString(pending.size()));
-    } else {
-      response.setChunked(true);
-    }
-  }
-
-  private void finishWrite() {
+  private void finishWrite(boolean isWritten) {
     unfinishedWriteCount--;
-    stallTimer.recordProgress();
-    if (isWaitingForSocket) {
+    call.getConnection().recordProgress();
+    if (!isWritten) {
+      call.getConnection().abortConnection();
+    } else if (isWaitingForSocket) {
       isWaitingForSocket = false;
-      eventLoop.execute(this::drainPending);
+      call.getConnection().setWaitingForClient(false);
+      call.getEventLoop().execute(this::drainPending);
     }
   }
 
-  private void endResponse(Buffer lastSlice) {
-    stallTimer.start();
-    var _ =
-        response
-            .end(lastSlice)
-            .onComplete(
-                _ -> {
-                  stallTimer.stop();
-                  completion.complete(null);
-                });
-  }
-
-  private void handleClose() {
-    stallTimer.stop();
-    NomadtreeException failure =
-        new NomadtreeException(ErrorCode.UNAVAILABLE, "the client's connection is closed");
-    completion.completeExceptionally(failure);
+  private @Nullable Void failBlockedWrite(Throwable failure) {
     CompletableFuture<Void> failedWrite;
     synchronized (this) {
       failedWrite = blockedWrite;
@@ -193,10 +154,6 @@ final class ReplyWriter {
     if (failedWrite != null) {
       failedWrite.completeExceptionally(failure);
     }
-  }
-
-  private static Buffer wrapBytes(ByteString bytes) {
-    return BufferInternal.buffer(
-        Unpooled.wrappedBuffer(bytes.asReadOnlyByteBufferList().toArray(new ByteBuffer[0])));
+    return null;
   }
 }

@@ -1,6 +1,7 @@
 package io.nomadtree.server.api;
 
 import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdDecompressCtx;
 import com.github.luben.zstd.ZstdException;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
@@ -29,6 +30,10 @@ record RequestDecoder(BodyFormat format, boolean isCompressed) {
   private static final int SMALL_BODY_BYTES = 64 << 10;
 
   private static final int BUFFER_GROWTH_FACTOR = 4;
+
+  /** A context is expensive to create, so each event loop and codec thread keeps one. */
+  private static final ThreadLocal<ZstdDecompressCtx> DECOMPRESSORS =
+      ThreadLocal.withInitial(ZstdDecompressCtx::new);
 
   private interface BinaryParser<T> {
     T parse(ByteString binary) throws IOException;
@@ -122,7 +127,8 @@ record RequestDecoder(BodyFormat format, boolean isCompressed) {
       reservedBytes = capacity;
       byte[] content = new byte[capacity];
       try {
-        long size = Zstd.decompressByteArray(content, 0, capacity, body, 0, body.length);
+        long size =
+            DECOMPRESSORS.get().decompressByteArray(content, 0, capacity, body, 0, body.length);
         return UnsafeByteOperations.unsafeWrap(content, 0, (int) size);
       } catch (ZstdException e) {
         if (declaredSize >= 0 || e.getErrorCode() != Zstd.errDstSizeTooSmall()) {

@@ -1,16 +1,14 @@
 package io.nomadtree.server.api;
 
+import com.google.protobuf.ByteString;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMethod;
 import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.ReplicaStatus;
 import io.nomadtree.protocol.StatusResponse;
 import io.nomadtree.server.auth.Principal;
 import io.nomadtree.server.sync.NodeService;
-import io.vertx.core.Context;
-import io.vertx.core.Future;
-import io.vertx.core.http.HttpHeaders;
-import io.vertx.core.http.HttpMethod;
-import io.vertx.core.http.HttpServerRequest;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -48,28 +46,27 @@ final class RequestRouter {
     }
   }
 
-  /** Must be called on the event loop of {@code context}. */
-  void routeRequest(Context context, HttpServerRequest request) {
-    if (routes.cors().handleRequest(request)) {
+  /** Must be called on the event loop of {@code call}. */
+  void routeRequest(HttpCall call) {
+    if (routes.cors().handleRequest(call)) {
       return;
     }
-    String path = String.valueOf(request.path());
-    boolean isGet = request.method().equals(HttpMethod.GET);
+    String path = call.getPath();
+    boolean isGet = call.getMethod().equals(HttpMethod.GET);
     if (isGet && path.equals("/health")) {
-      answerProbe(request, true);
+      answerProbe(call, true);
     } else if (isGet && path.equals("/ready")) {
       var _ =
-          Future.fromCompletionStage(service.getStatus(PROBE_PRINCIPAL), context)
-              .onComplete(
-                  status -> answerProbe(request, status.succeeded() && isReady(status.result())));
+          service
+              .getStatus(PROBE_PRINCIPAL)
+              .whenCompleteAsync(
+                  (status, failure) -> answerProbe(call, failure == null && isReady(status)),
+                  call.getEventLoop());
     } else if (isGet && path.equals("/openapi.json")) {
-      var _ =
-          request
-              .response()
-              .putHeader(HttpHeaders.CONTENT_TYPE, BodyFormat.JSON.getMediaType())
-              .end(description.getDocument());
-    } else if (!webAssets.handleRequest(request)) {
-      startExchange(new Exchange(resources, context, request), request.method() + " " + path);
+      call.setResponseHeader(HttpHeaderNames.CONTENT_TYPE, BodyFormat.JSON.getMediaType())
+          .sendResponse(ByteString.copyFromUtf8(description.getDocument()));
+    } else if (!webAssets.handleRequest(call)) {
+      startExchange(new Exchange(resources, call), call.getMethod().name() + " " + path);
     }
   }
 
@@ -125,12 +122,9 @@ final class RequestRouter {
                     && !replica.getAwaitsRestore());
   }
 
-  private static void answerProbe(HttpServerRequest request, boolean isSuccess) {
-    var _ =
-        request
-            .response()
-            .setStatusCode(isSuccess ? 200 : 503)
-            .putHeader(HttpHeaders.CONTENT_TYPE, "text/plain")
-            .end(isSuccess ? "ok\n" : "not ready\n");
+  private static void answerProbe(HttpCall call, boolean isSuccess) {
+    call.setStatus(isSuccess ? 200 : 503)
+        .setResponseHeader(HttpHeaderNames.CONTENT_TYPE, "text/plain")
+        .sendResponse(ByteString.copyFromUtf8(isSuccess ? "ok\n" : "not ready\n"));
   }
 }

@@ -2,11 +2,9 @@ package io.nomadtree.server.api;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import io.vertx.core.buffer.Buffer;
-import io.vertx.core.http.HttpHeaders;
-import io.vertx.core.http.HttpMethod;
-import io.vertx.core.http.HttpServerRequest;
-import io.vertx.core.http.HttpServerResponse;
+import com.google.protobuf.ByteString;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMethod;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -33,7 +31,8 @@ final class WebAssets {
   private static final Pattern ACCEPTS_GZIP =
       Pattern.compile("\\bgzip\\b(?!\\s*;\\s*q=0(\\.0*)?\\s*(,|$))");
 
-  private record Asset(String contentType, String etag, Buffer content, Buffer gzippedContent) {}
+  private record Asset(
+      String contentType, String etag, ByteString content, ByteString gzippedContent) {}
 
   private final Map<String, Asset> assetsByPath = new HashMap<>();
 
@@ -57,41 +56,40 @@ final class WebAssets {
     }
   }
 
-  /** Answers {@code request} and returns true, if it asks for an asset. */
-  boolean handleRequest(HttpServerRequest request) {
-    if (!request.method().equals(HttpMethod.GET) && !request.method().equals(HttpMethod.HEAD)) {
+  /** Answers {@code call} and returns true, if it asks for an asset. */
+  boolean handleRequest(HttpCall call) {
+    if (!call.getMethod().equals(HttpMethod.GET) && !call.getMethod().equals(HttpMethod.HEAD)) {
       return false;
     }
-    String path = request.path();
+    String path = call.getPath();
     Asset asset = assetsByPath.get(path);
     if (asset != null) {
-      sendAsset(request, asset);
+      sendAsset(call, asset);
     } else if (assetsByPath.containsKey(path + "/")) {
-      var _ =
-          request.response().setStatusCode(308).putHeader(HttpHeaders.LOCATION, path + "/").end();
+      call.setStatus(308)
+          .setResponseHeader(HttpHeaderNames.LOCATION, path + "/")
+          .sendResponse(ByteString.EMPTY);
     } else {
       return false;
     }
     return true;
   }
 
-  private static void sendAsset(HttpServerRequest request, Asset asset) {
-    HttpServerResponse response =
-        request
-            .response()
-            .putHeader(HttpHeaders.CONTENT_TYPE, asset.contentType())
-            .putHeader(HttpHeaders.ETAG, asset.etag())
-            .putHeader(HttpHeaders.CACHE_CONTROL, "no-cache")
-            .putHeader(HttpHeaders.VARY, "Accept-Encoding")
-            .putHeader("Content-Security-Policy", CONTENT_SECURITY_POLICY)
-            .putHeader("X-Content-Type-Options", "nosniff")
-            .putHeader("Referrer-Policy", "no-referrer");
-    if (asset.etag().equals(request.getHeader(HttpHeaders.IF_NONE_MATCH))) {
-      var _ = response.setStatusCode(304).end();
-    } else if (acceptsGzip(request.getHeader(HttpHeaders.ACCEPT_ENCODING))) {
-      var _ = response.putHeader(HttpHeaders.CONTENT_ENCODING, "gzip").end(asset.gzippedContent());
+  private static void sendAsset(HttpCall call, Asset asset) {
+    call.setResponseHeader(HttpHeaderNames.CONTENT_TYPE, asset.contentType())
+        .setResponseHeader(HttpHeaderNames.ETAG, asset.etag())
+        .setResponseHeader(HttpHeaderNames.CACHE_CONTROL, "no-cache")
+        .setResponseHeader(HttpHeaderNames.VARY, "Accept-Encoding")
+        .setResponseHeader("Content-Security-Policy", CONTENT_SECURITY_POLICY)
+        .setResponseHeader("X-Content-Type-Options", "nosniff")
+        .setResponseHeader("Referrer-Policy", "no-referrer");
+    if (asset.etag().equals(call.getHeader(HttpHeaderNames.IF_NONE_MATCH))) {
+      call.setStatus(304).sendResponse(ByteString.EMPTY);
+    } else if (acceptsGzip(call.getHeader(HttpHeaderNames.ACCEPT_ENCODING))) {
+      call.setResponseHeader(HttpHeaderNames.CONTENT_ENCODING, "gzip")
+          .sendResponse(asset.gzippedContent());
     } else {
-      var _ = response.end(asset.content());
+      call.sendResponse(asset.content());
     }
   }
 
@@ -99,12 +97,12 @@ final class WebAssets {
     return acceptEncoding != null && ACCEPTS_GZIP.matcher(acceptEncoding).find();
   }
 
-  private static Buffer readResource(String name) throws IOException {
+  private static ByteString readResource(String name) throws IOException {
     try (InputStream input = WebAssets.class.getResourceAsStream(name)) {
       if (input == null) {
         throw new FileNotFoundException(name);
       }
-      return Buffer.buffer(input.readAllBytes());
+      return ByteString.readFrom(input);
     }
   }
 }

@@ -1,9 +1,6 @@
 package io.nomadtree.server.network;
 
 import com.google.protobuf.ByteString;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufAllocator;
-import io.netty.buffer.Unpooled;
 import io.nomadtree.server.runtime.Failures;
 import io.nomadtree.server.runtime.SocketPoller;
 import io.nomadtree.server.runtime.Transport.Channel;
@@ -27,7 +24,7 @@ import org.slf4j.LoggerFactory;
 final class Connection {
   private static final Logger LOGGER = LoggerFactory.getLogger(Connection.class);
   private static final long QUEUE_CAPACITY_BYTES = 64 << 20;
-  private static final int MAX_WRITE_BYTES = 256 << 10;
+  private static final ByteBuffer EMPTY = ByteBuffer.allocate(0);
 
   /** The polling worker calls the first two methods. Any thread calls the last one, once. */
   interface Listener {
@@ -41,7 +38,7 @@ final class Connection {
   private final Handshake handshake;
   private final Listener listener;
   private final SocketPoller poller;
-  private final ByteBuffer readBuffer;
+  private final SocketBuffers buffers;
   private final MessageReader reader;
   private final SendQueue queue = new SendQueue(QUEUE_CAPACITY_BYTES);
   private final SilenceDetector silence = new SilenceDetector();
@@ -57,16 +54,19 @@ final class Connection {
   private @Nullable SelectionKey key;
 
   /** The bytes that the socket has not taken yet. Guarded by {@code writeLock}. */
-  private ByteBuf output = Unpooled.EMPTY_BUFFER;
+  private ByteBuffer unsentBytes = EMPTY;
+
+  /** The start of a TLS record whose end has not arrived. Only the polling worker uses it. */
+  private ByteBuffer partialRecord = EMPTY;
 
   private volatile boolean isSocketFull;
 
-  /** All connections of {@code poller} can share {@code readBuffer}. */
-  Connection(Handshake handshake, Listener listener, SocketPoller poller, ByteBuffer readBuffer) {
+  /** All connections of {@code poller} can share {@code buffers}. */
+  Connection(Handshake handshake, Listener listener, SocketPoller poller, SocketBuffers buffers) {
     this.handshake = handshake;
     this.listener = listener;
     this.poller = poller;
-    this.readBuffer = readBuffer;
+    this.buffers = buffers;
     reader =
         new MessageReader(
             (channel, message) -> listener.onMessage(handshake.getPeerNodeId(), channel, message));
@@ -155,8 +155,7 @@ final class Connection {
 
   private void releaseResources() {
     queue.clear();
-    output.release();
-    output = Unpooled.EMPTY_BUFFER;
+    unsentBytes = EMPTY;
     if (tls != null) {
       tls.close();
     }
@@ -171,47 +170,66 @@ final class Connection {
   }
 
   private void writeUntilFull(SocketChannel target, SelectionKey targetKey) throws IOException {
-    do {
-      if (!output.isReadable()) {
-        output.release();
-        output = Unpooled.EMPTY_BUFFER;
-        output = tls == null ? takePlaintext() : tls.encrypt(takePlaintext());
-        if (!output.isReadable()) {
+    if (unsentBytes.hasRemaining()) {
+      target.write(unsentBytes);
+    }
+    SocketBuffers.Output output = buffers.acquireOutput();
+    try {
+      while (!unsentBytes.hasRemaining()) {
+        ByteBuffer bytes = takeBytes(output);
+        if (!bytes.hasRemaining()) {
           break;
         }
+        target.write(bytes);
+        unsentBytes = copyRemaining(bytes);
       }
-      output.readBytes(target, output.readableBytes());
-    } while (!output.isReadable());
-    if (isSocketFull != output.isReadable()) {
-      isSocketFull = output.isReadable();
+    } finally {
+      buffers.releaseOutput(output);
+    }
+    if (isSocketFull != unsentBytes.hasRemaining()) {
+      isSocketFull = unsentBytes.hasRemaining();
       targetKey.interestOps(SelectionKey.OP_READ | (isSocketFull ? SelectionKey.OP_WRITE : 0));
       poller.wakeUp();
     }
   }
 
-  private ByteBuf takePlaintext() throws IOException {
+  private static ByteBuffer copyRemaining(ByteBuffer bytes) {
+    return bytes.hasRemaining() ? ByteBuffer.allocate(bytes.remaining()).put(bytes).flip() : EMPTY;
+  }
+
+  /** Returns the next bytes for the socket, in one of the buffers of {@code output}. */
+  private ByteBuffer takeBytes(SocketBuffers.Output output) throws IOException {
+    TlsCodec codec = tls;
+    ByteBuffer plaintext = output.plaintext().clear();
+    if (codec == null || codec.isHandshakeComplete()) {
+      takePlaintext(plaintext);
+    }
+    if (codec == null) {
+      return plaintext.flip();
+    }
+    codec.encrypt(plaintext.flip(), output.ciphertext().clear());
+    return output.ciphertext().flip();
+  }
+
+  private void takePlaintext(ByteBuffer plaintext) throws IOException {
     boolean isAuthenticated = handshake.isComplete();
     byte[] handshakeBytes = handshake.pollOutput();
     if (handshakeBytes != null) {
-      return Unpooled.wrappedBuffer(handshakeBytes);
+      plaintext.put(handshakeBytes);
+    } else if (isAuthenticated && !queue.isEmpty()) {
+      silence.recordWrite(queue.drainTo(plaintext));
     }
-    if (!isAuthenticated || queue.isEmpty()) {
-      return Unpooled.EMPTY_BUFFER;
-    }
-    int length = (int) Math.min(queue.getPendingBytes() + Long.BYTES, MAX_WRITE_BYTES);
-    ByteBuf buffer = ByteBufAllocator.DEFAULT.directBuffer(length, length);
-    silence.recordWrite(queue.drainTo(buffer));
-    return buffer;
   }
 
   private void handleReadiness() {
     boolean wasAuthenticated = handshake.isComplete();
     try {
-      int byteCount = socket == null ? 0 : socket.read(readBuffer.clear());
+      ByteBuffer input = buffers.input.clear().put(partialRecord.duplicate());
+      int byteCount = socket == null ? 0 : socket.read(input);
       if (byteCount < 0) {
         close("closed by the peer");
       } else if (byteCount > 0) {
-        readBytes(readBuffer.flip());
+        readBytes(input.flip());
       }
     } catch (IOException | RuntimeException e) {
       // A TLS alert tells the peer the cause.
@@ -228,14 +246,8 @@ final class Connection {
       readPlaintext(bytes);
       return;
     }
-    ByteBuf plaintext = tls.decrypt(bytes);
-    try {
-      for (ByteBuffer part : plaintext.nioBuffers()) {
-        readPlaintext(part);
-      }
-    } finally {
-      plaintext.release();
-    }
+    tls.decrypt(bytes, buffers.record, this::readPlaintext);
+    partialRecord = copyRemaining(bytes);
   }
 
   private void readPlaintext(ByteBuffer bytes) {

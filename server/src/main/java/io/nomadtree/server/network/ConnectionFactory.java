@@ -11,7 +11,6 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.StandardSocketOptions;
 import java.net.UnknownHostException;
-import java.nio.ByteBuffer;
 import java.nio.channels.ServerSocketChannel;
 import java.nio.channels.SocketChannel;
 import java.security.SecureRandom;
@@ -31,7 +30,6 @@ final class ConnectionFactory {
   private static final int CONNECT_TIMEOUT_MILLIS = 2_000;
   private static final long ACCEPT_RETRY_NANOS = 100_000_000;
   private static final int ACCEPT_BACKLOG = 1024;
-  private static final int READ_BUFFER_BYTES = 256 << 10;
 
   private final int nodeId;
   private final ClusterKey key;
@@ -39,7 +37,7 @@ final class ConnectionFactory {
   private volatile @Nullable SslContext connectorTls;
   private final SocketPoller poller;
   private final long processId = RANDOM.nextLong();
-  private final ByteBuffer readBuffer = ByteBuffer.allocateDirect(READ_BUFFER_BYTES);
+  private final SocketBuffers buffers = new SocketBuffers();
   private final Set<Connection> connections = ConcurrentHashMap.newKeySet();
   private volatile @Nullable ServerSocketChannel serverSocket;
   private volatile @Nullable Thread acceptorThread;
@@ -132,7 +130,7 @@ final class ConnectionFactory {
                 socket,
                 acceptorTls == null
                     ? null
-                    : new TlsCodec(acceptorTls.newHandler(ByteBufAllocator.DEFAULT)));
+                    : new TlsCodec(acceptorTls.newEngine(ByteBufAllocator.DEFAULT)));
       } catch (IOException | RuntimeException e) {
         if (server.isOpen()) {
           LOGGER.warn("Cannot accept a peer's connection: {}", Failures.describe(e));
@@ -143,7 +141,7 @@ final class ConnectionFactory {
   }
 
   private Connection createConnection(Handshake handshake, Connection.Listener listener) {
-    Connection connection = new Connection(handshake, listener, poller, readBuffer);
+    Connection connection = new Connection(handshake, listener, poller, buffers);
     connections.add(connection);
     if (isClosed) {
       connection.close("the transport is closed");
@@ -155,11 +153,11 @@ final class ConnectionFactory {
     return new UUID(processId, RANDOM.nextLong());
   }
 
-  private @Nullable TlsCodec createConnectorCodec(InetSocketAddress address) {
+  private @Nullable TlsCodec createConnectorCodec(InetSocketAddress address) throws IOException {
     return connectorTls == null
         ? null
         : new TlsCodec(
-            connectorTls.newHandler(
+            connectorTls.newEngine(
                 ByteBufAllocator.DEFAULT, address.getHostString(), address.getPort()));
   }
 

@@ -3,7 +3,6 @@ package io.nomadtree.server.network;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.MessageLite;
-import io.netty.buffer.ByteBuf;
 import io.nomadtree.server.runtime.Transport.Channel;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -73,12 +72,11 @@ final class SendQueue {
   }
 
   /**
-   * Moves the next bytes of the stream to {@code output}, without growing it.
+   * Moves the next bytes of the stream to {@code target}, as far as they fit.
    *
    * @return whether they include a part of a message
    */
-  boolean drainTo(ByteBuf output) throws IOException {
-    ByteBuffer target = output.nioBuffer(output.writerIndex(), output.writableBytes());
+  boolean drainTo(ByteBuffer target) throws IOException {
     int startPosition = target.position();
     while (target.remaining() > Integer.BYTES && (!remainder.isEmpty() || startMessage(target))) {
       int length = Math.min(remainder.size(), target.remaining());
@@ -90,7 +88,6 @@ final class SendQueue {
       target.putInt(MessageHeader.KEEP_ALIVE_BITS);
     }
     isKeepAliveRequested = false;
-    output.writerIndex(output.writerIndex() + target.position() - startPosition);
     return hasMessageBytes;
   }
 

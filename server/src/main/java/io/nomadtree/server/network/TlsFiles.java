@@ -1,8 +1,11 @@
 package io.nomadtree.server.network;
 
 import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.OpenSsl;
+import io.netty.handler.ssl.OpenSslContextOption;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
 import io.nomadtree.server.runtime.Failures;
 import java.io.IOException;
 import java.io.InputStream;
@@ -16,6 +19,7 @@ import java.security.PublicKey;
 import java.security.Signature;
 import java.security.SignatureException;
 import java.security.cert.CertificateFactory;
+import java.time.Duration;
 import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
 import org.bouncycastle.asn1.x9.X9ObjectIdentifiers;
 import org.bouncycastle.openssl.PEMKeyPair;
@@ -32,6 +36,9 @@ import org.bouncycastle.openssl.jcajce.JcaPEMKeyConverter;
 public record TlsFiles(Path certificateFile, Path keyFile, Path caFile) {
   private static final String PEER_PROTOCOL = "TLSv1.3";
 
+  /** BoringSSL replaces its ticket key after two days, and accepts the old one for two more. */
+  private static final Duration SESSION_TIMEOUT = Duration.ofDays(2);
+
   public TlsFiles {
     if (certificateFile == null || keyFile == null || caFile == null) {
       throw new IllegalArgumentException("tls needs certificateFile, keyFile and caFile");
@@ -42,6 +49,24 @@ public record TlsFiles(Path certificateFile, Path keyFile, Path caFile) {
   public TlsFiles resolvePaths(Path directory) {
     return new TlsFiles(
         directory.resolve(certificateFile), directory.resolve(keyFile), directory.resolve(caFile));
+  }
+
+  /**
+   * Returns the context for the connections of devices. Their handlers free the engines, so those
+   * need no finalizer.
+   */
+  public SslContext createApiContext() throws IOException {
+    try {
+      return SslContextBuilder.forServer(certificateFile.toFile(), keyFile.toFile())
+          // BoringSSL's handshake takes a quarter of the CPU of the JDK's.
+          .sslProvider(OpenSsl.isAvailable() ? SslProvider.OPENSSL_REFCNT : SslProvider.JDK)
+          .option(OpenSslContextOption.USE_TASKS, false)
+          .protocols("TLSv1.3", "TLSv1.2")
+          .sessionTimeout(SESSION_TIMEOUT.toSeconds())
+          .build();
+    } catch (IllegalArgumentException e) {
+      throw new IOException("cannot load the TLS files: " + Failures.describe(e), e);
+    }
   }
 
   /** Returns the context for accepted peer connections, which requires a client certificate. */

@@ -5,7 +5,6 @@ import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.VerdictStatus;
 import io.nomadtree.server.runtime.DurableFiles;
 import io.nomadtree.server.runtime.Failures;
-import io.nomadtree.server.warmup.SampleConnection;
 import io.nomadtree.server.warmup.SampleFleet;
 import java.io.IOException;
 import java.lang.management.CompilationMXBean;
@@ -102,20 +101,18 @@ final class WarmUp {
   }
 
   private void runFleet(ScratchCluster cluster) throws IOException, InterruptedException {
-    try (SampleConnection connection = cluster.openConnection()) {
-      SampleFleet fleet = new SampleFleet(connection, cluster.createTokenIssuer());
-      loadTree(fleet);
-      List<Thread> clients = new ArrayList<>();
-      for (int i = CLIENT_COUNT; i > 0; i--) {
-        clients.add(Thread.ofPlatform().daemon().name("warm-up-", i).start(() -> runClient(fleet)));
-      }
-      try {
-        awaitIdleCompiler();
-      } finally {
-        isComplete = true;
-        for (Thread client : clients) {
-          client.join();
-        }
+    SampleFleet fleet = new SampleFleet(cluster.openConnection(), cluster.createTokenIssuer());
+    loadTree(fleet);
+    List<Thread> clients = new ArrayList<>();
+    for (int i = CLIENT_COUNT; i > 0; i--) {
+      clients.add(Thread.ofPlatform().daemon().name("warm-up-", i).start(() -> runClient(fleet)));
+    }
+    try {
+      awaitIdleCompiler();
+    } finally {
+      isComplete = true;
+      for (Thread client : clients) {
+        client.join();
       }
     }
   }

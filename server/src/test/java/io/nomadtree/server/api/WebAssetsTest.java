@@ -2,14 +2,21 @@ package io.nomadtree.server.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.vertx.core.Vertx;
+import com.google.protobuf.ByteString;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.EventLoopGroup;
+import io.netty.handler.codec.http.HttpServerCodec;
 import java.io.InputStream;
+import java.net.InetSocketAddress;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.zip.GZIPInputStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -22,31 +29,41 @@ class WebAssetsTest {
   private static final HttpClient CLIENT =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
 
-  private static Vertx vertx;
+  private static final EventLoopGroup EVENT_LOOPS = SocketTransport.createEventLoops(1);
   private static int port;
 
   @BeforeAll
   static void startServer() {
     WebAssets assets = new WebAssets("/web-assets/");
-    vertx = Vertx.vertx();
-    port =
-        vertx
-            .createHttpServer()
-            .requestHandler(
-                request -> {
-                  if (!assets.handleRequest(request)) {
-                    var _ = request.response().setStatusCode(404).end();
+    Consumer<HttpCall> handler =
+        call -> {
+          if (!assets.handleRequest(call)) {
+            call.setStatus(404).sendResponse(ByteString.EMPTY);
+          }
+        };
+    Channel listener =
+        SocketTransport.createBootstrap(EVENT_LOOPS)
+            .childHandler(
+                new ChannelInitializer<>() {
+                  @Override
+                  protected void initChannel(Channel channel) {
+                    channel
+                        .pipeline()
+                        .addLast(
+                            new HttpServerCodec(),
+                            new HttpConnection(channel, handler, 60_000, false));
                   }
                 })
-            .listen(0, "127.0.0.1")
-            .await()
-            .actualPort();
+            .bind("127.0.0.1", 0)
+            .syncUninterruptibly()
+            .channel();
+    port = ((InetSocketAddress) listener.localAddress()).getPort();
   }
 
   @AfterAll
   static void stopServer() {
     CLIENT.shutdownNow();
-    vertx.close().await();
+    var _ = EVENT_LOOPS.shutdownGracefully(0, 0, TimeUnit.SECONDS).awaitUninterruptibly();
   }
 
   @Test

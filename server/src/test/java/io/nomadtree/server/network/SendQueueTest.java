@@ -8,6 +8,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.nomadtree.server.runtime.Transport.Channel;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -22,7 +23,7 @@ class SendQueueTest {
     assertThat(queue.offer(message)).isTrue();
     assertThat(queue.offer(message)).isTrue();
     assertThat(queue.offer(message)).isFalse();
-    queue.drainTo(Unpooled.buffer(2_000));
+    queue.drainTo(ByteBuffer.allocate(2_000));
     assertThat(queue.offer(message)).isTrue();
   }
 
@@ -45,11 +46,12 @@ class SendQueueTest {
     MessageReader reader = new MessageReader((_, message) -> received.add(message));
 
     while (!queue.isEmpty()) {
-      ByteBuf buffer = Unpooled.buffer(5 + random.nextInt(60));
+      ByteBuffer target = ByteBuffer.allocate(5 + random.nextInt(60));
       if (random.nextBoolean()) {
         queue.requestKeepAlive();
       }
-      queue.drainTo(buffer);
+      queue.drainTo(target);
+      ByteBuf buffer = Unpooled.wrappedBuffer(target.flip());
       while (buffer.isReadable()) {
         reader.read(buffer.readSlice(1 + random.nextInt(buffer.readableBytes())).nioBuffer());
       }
