@@ -214,8 +214,9 @@ final class ShardLeader {
   void followMap() {
     leadership.execute(
         () -> {
-          meter.update();
+          // A read of the tree during a restore would cache a partition that is half loaded.
           if (!backups.awaitsRestore() && !hasUnfinishedOverride) {
+            meter.update();
             splitter.followMap();
           }
         });
