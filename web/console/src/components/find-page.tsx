@@ -30,10 +30,9 @@ export function FindPage({ query }: { query: AddressQuery }) {
   const { data, error, reload } = useReply<IndexList>("/v1/indexes");
   const { runAction, isRunning, notice } = useAction(reload);
   useEffect(() => {
-    if (data?.indexes.some(({ state }) => state === "building")) {
-      const timer = setTimeout(reload, BUILD_POLL_MILLIS);
-      return () => clearTimeout(timer);
-    }
+    const isBuilding = data?.indexes.some(({ state }) => state === "building");
+    const timer = isBuilding ? setTimeout(reload, BUILD_POLL_MILLIS) : undefined;
+    return () => clearTimeout(timer);
   }, [data]);
   const sendChange = (action: string, body: object, text: string) =>
     runAction(async () => {
@@ -64,7 +63,7 @@ export function FindPage({ query }: { query: AddressQuery }) {
           >
             <select name="index" aria-label="Index">
               {data.indexes.map(({ name }) => (
-                <option key={name} defaultSelected={name === query.index}>
+                <option key={name} selected={name === query.index}>
                   {name}
                 </option>
               ))}
