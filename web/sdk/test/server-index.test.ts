@@ -15,7 +15,9 @@ test("finds nodes by value, and shows a role the exposed fields of others", asyn
     ...["create", index, "--path", `${path}/*`, "--on", "rank"],
     ...["--role", "rep", "--expose", "phone"],
   );
-  onTestFinished(async () => void (await runIndexCommand("drop", index)));
+  onTestFinished(async () => {
+    await runIndexCommand("drop", index);
+  });
   await commitTransaction(office, (tx) => tx.set(acme, "rank", 10));
   const token = await issueToken(cluster, index, "--read", `${path}/acme`, "--role", "rep");
   const rep = new ServerClient({ urls: cluster.urls, token });
