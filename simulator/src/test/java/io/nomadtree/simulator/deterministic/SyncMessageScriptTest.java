@@ -240,8 +240,10 @@ class SyncMessageScriptTest {
     commit(rep, this::addOrder);
     long watermark = rep.getDevice().getWatermark();
     int leaderNodeId = getShardId(PRICES_INDEX);
-    simulation.getNetwork().block(leaderNodeId, leaderNodeId + 1);
-    simulation.getNetwork().block(leaderNodeId, leaderNodeId + 2);
+    // The shard has five replicas, and the rep's home alone gives it no majority.
+    IntStream.rangeClosed(1, nodeCount)
+        .filter(nodeId -> nodeId != leaderNodeId && nodeId != getShardId(TERRITORY_INDEX))
+        .forEach(nodeId -> simulation.getNetwork().block(leaderNodeId, nodeId));
     TransactionId order = rep.getDevice().transact(this::addOrder).id();
     rep.startSync(0);
     simulation.runFor(200);
