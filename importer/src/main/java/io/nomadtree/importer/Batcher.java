@@ -109,13 +109,19 @@ final class Batcher {
     return new Hasher().addBytes(seed).addLong(batchIndex).addText(purpose).computeLong();
   }
 
-  /** One transaction. It has its own home key, so that none waits for another. */
+  /**
+   * One transaction. It has its own home key, so that none waits for another, on a shard that it
+   * writes.
+   */
   final class Batch {
     private final long index;
     private final int wave;
     private final String location = report.getLocation();
     private final Transaction.Builder transaction = Transaction.newBuilder();
     private long byteCount;
+
+    /** The key of its last new partition. The parent of many partitions is on only one shard. */
+    private @Nullable Long lastPlacementKey;
 
     private Batch(long index, int wave, long homeShardKey) {
       this.index = index;
@@ -128,6 +134,7 @@ final class Batcher {
       if (placement != Placement.INHERIT) {
         long bits = deriveBits(seed, index, "placement " + operationIndex);
         builder.setPlacementKey(placement.createKey(parent.id().placementKey(), bits));
+        lastPlacementKey = builder.getPlacementKey();
       }
       Insert insert = builder.setParent(parent.id().toBytes()).build();
       NodeId id = NodeId.ofInserted(transaction.getId(), operationIndex, insert);
@@ -165,6 +172,11 @@ final class Batcher {
 
     private void close() {
       openBatchesByWave.remove(wave);
+      // A later run looks for batch 0 before it has planned any insert. No node ID has the home
+      // key.
+      if (index > 0 && lastPlacementKey != null) {
+        transaction.setId(deriveTransactionId(seed, index, lastPlacementKey));
+      }
       SkippedReferences.removePlaceholders(transaction);
       transaction.addAllOperations(target.listGuards());
       store.addBatch(wave, index, new PlanStore.StoredBatch(location, transaction.build()));

@@ -6,10 +6,13 @@ import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
 import io.nomadtree.cli.bulk.ImportCommand;
 import io.nomadtree.client.Device;
+import io.nomadtree.client.ServerClient;
 import io.nomadtree.client.connection.Call;
 import io.nomadtree.client.connection.ClientOptions;
 import io.nomadtree.client.connection.Connection;
+import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Values;
+import io.nomadtree.protocol.FindTransactionsRequest;
 import io.nomadtree.protocol.Node;
 import io.nomadtree.protocol.SyncFrame;
 import io.nomadtree.protocol.SyncRequest;
@@ -23,6 +26,7 @@ import java.nio.file.Files;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
@@ -52,6 +56,33 @@ class ImportTest extends BulkTestBase {
            "parent": {"type": "customer", "key": "{customer|none}"}},
           {"parent": {"type": "invoice", "key": "{invoice}"}}]}]}
       """;
+
+  @Test
+  void spreadsItsTransactionsOverTheShardsOfTheNewPartitions() throws IOException {
+    writeFile(
+        "mapping.json", ITEM_MAPPING.replace("\"{id}\"", "\"{id}\", \"placement\": \"spread\""));
+    writeFile(
+        "items.csv",
+        IntStream.range(0, 8000)
+            .mapToObj(index -> "item-" + index + ",1.5")
+            .collect(Collectors.joining("\n", "id,price\n", "\n")));
+
+    assertExitCode(runImport(), 0);
+
+    Set<Long> nonces =
+        readSubtree(target).stream()
+            .map(node -> NodeId.of(node.getId()).group())
+            .collect(Collectors.toSet());
+    try (ServerClient server = new ServerClient(createClientOptions())) {
+      assertThat(
+              server.findTransactions(FindTransactionsRequest.getDefaultInstance()).stream()
+                  .map(record -> record.getTransaction().getId())
+                  .filter(id -> nonces.contains(id.getNonce()))
+                  .map(id -> id.getHomeKey() >>> Integer.SIZE)
+                  .distinct())
+          .hasSizeGreaterThanOrEqualTo(4);
+    }
+  }
 
   @Test
   void mapsTablesToSubtreesAndReferences() throws IOException {
