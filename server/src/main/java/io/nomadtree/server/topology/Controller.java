@@ -45,6 +45,7 @@ final class Controller {
   private final Map<Integer, ReceivedReport> reportsByNodeId = new TreeMap<>();
   private final Map<Integer, Long> nextSplitTicksByShardId = new HashMap<>();
   private final LoadBalancer loadBalancer = new LoadBalancer();
+  private final WeightBalancer weightBalancer = new WeightBalancer();
 
   /** The last map that was appended. It need not be committed yet. */
   private ClusterMap map;
@@ -158,6 +159,7 @@ final class Controller {
         .plan(/* evensLeaderCounts= */ !loadBalancer.holdsLeaders(tickCount));
     if (next.getSettings().getBalances()) {
       loadBalancer.balance(next, reports, tickCount);
+      weightBalancer.balance(next, reports, tickCount);
     }
   }
 
