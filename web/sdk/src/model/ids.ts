@@ -14,8 +14,11 @@ export type TransactionId = string & { readonly [brand]: "TransactionId" };
 /** 16 hexadecimal digits. Timestamps compare as strings in commit order. */
 export type Timestamp = string & { readonly [brand]: "Timestamp" };
 
-/** Where an inserted node is stored: in its parent's partition, beside it, or on any shard. */
-export type Placement = "inherit" | "near" | "spread";
+/**
+ * Where an inserted node is stored: in its parent's partition, beside it, in its region, or on any
+ * shard.
+ */
+export type Placement = "inherit" | "near" | "regional" | "spread";
 
 export const ROOT_ID = "0".repeat(40) as NodeId;
 
@@ -23,6 +26,8 @@ export const ROOT_ID = "0".repeat(40) as NodeId;
 export const ZERO_TIMESTAMP = "0".repeat(16) as Timestamp;
 
 const KEY_LENGTH = 16;
+/** The leading digits of a placement key that are the parent's. */
+const PREFIX_LENGTHS = { near: 8, regional: 4, spread: 0 };
 const ENSURED_ORDINAL = "ffffffff";
 /** The ordinals of a first attempt's inserts are below this. */
 const MIN_ADDED_ORDINAL = 2 ** 20;
@@ -88,7 +93,7 @@ export function drawPlacementKey(parent: NodeId, placement: Placement): string |
   if (placement === "inherit") {
     return undefined;
   }
-  const prefix = placement === "near" ? parent.slice(0, KEY_LENGTH / 2) : "";
+  const prefix = parent.slice(0, PREFIX_LENGTHS[placement]);
   return prefix + formatKey(drawKey()).slice(prefix.length);
 }
 

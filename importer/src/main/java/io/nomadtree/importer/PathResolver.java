@@ -149,7 +149,7 @@ final class PathResolver {
   }
 
   private static boolean isSpread(NodeId parent, NodeId child) {
-    return Placement.NEAR.createKey(parent.placementKey(), child.placementKey())
+    return Placement.REGIONAL.createKey(parent.placementKey(), child.placementKey())
         != child.placementKey();
   }
 }

@@ -63,7 +63,7 @@ class SimulateCommandTest {
 
   private static final String SECOND_ROOT_WORKLOAD =
       """
-      {"tree": {"root": "/second", "hasArchives": true, "territoryCount": 4, "productCount": 100},
+      {"tree": {"root": "/second", "hasArchives": true, "hasRegions": true, "territoryCount": 4, "productCount": 100},
        "fleet": {"deviceCount": 4}, "storm": {"seconds": 1, "maxConcurrentSyncCount": 1}}
       """;
 

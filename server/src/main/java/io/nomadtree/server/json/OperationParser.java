@@ -145,10 +145,13 @@ public final class OperationParser {
         switch (placementName) {
           case "inherit" -> Placement.INHERIT;
           case "near" -> Placement.NEAR;
+          case "regional" -> Placement.REGIONAL;
           case "spread" -> Placement.SPREAD;
           default ->
               throw Arguments.createMalformed(
-                  "unknown placement \"" + placementName + "\"; expected near, spread or inherit");
+                  "unknown placement \""
+                      + placementName
+                      + "\"; expected inherit, near, regional or spread");
         };
     insert.setParent(getNode(json, "parent"));
     insert.setName(sink.selectChildName(NodeId.of(insert.getParent()), json.getText("name", "")));

@@ -2,6 +2,7 @@ package io.nomadtree.server.split;
 
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.NomadtreeException;
+import io.nomadtree.core.Placement;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.ReplicaStatus;
 import io.nomadtree.server.proto.PlanSplitRequest;
@@ -39,9 +40,6 @@ public final class ShardMeter {
 
   /** Each part of a split gets at least one in this many bytes or uploads. */
   private static final int MAX_IMBALANCE = 8;
-
-  /** Keys that differ only in these bits are {@code near} each other. */
-  private static final long NEAR_MASK = 0xffff_ffffL;
 
   /** More children of the root are not directories and lists that the whole fleet needs. */
   private static final int MAX_TOP_LEVEL_NODE_COUNT = 16;
@@ -157,7 +155,10 @@ public final class ShardMeter {
         .sum();
   }
 
-  /** Prefers a key that keeps {@code near} partitions together. Without weight, halves the keys. */
+  /**
+   * Prefers a key that keeps a region together, and then {@code near} partitions. Without weight,
+   * halves the keys.
+   */
   static long findSplitKey(KeyRange whole, ToLongFunction<KeyRange> weigher) {
     long total = weigher.applyAsLong(whole);
     long median =
@@ -169,7 +170,8 @@ public final class ShardMeter {
             Math.min(
                 weigher.applyAsLong(whole.getPartBelow(key)),
                 weigher.applyAsLong(whole.getPartFrom(key)));
-    for (long mask : new long[] {NEAR_MASK, 0}) {
+    for (Placement placement : List.of(Placement.REGIONAL, Placement.NEAR, Placement.INHERIT)) {
+      long mask = placement.getRandomMask();
       Optional<Long> best =
           Stream.of(median & ~mask, (median | mask) + 1)
               .filter(

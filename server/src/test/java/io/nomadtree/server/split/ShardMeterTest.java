@@ -25,6 +25,16 @@ class ShardMeterTest {
   }
 
   @Test
+  void keepsARegionTogetherIfThePartsAreStillComparable() {
+    long region = 7L << 48;
+    long nextRegion = 8L << 48;
+
+    assertThat(
+            findSplitKey(region + (1L << 32), region + (2L << 32), region + (3L << 32), nextRegion))
+        .isEqualTo(nextRegion);
+  }
+
+  @Test
   void splitsBetweenNearPartitionsThatFillTheShard() {
     assertThat(findSplitKey(TERRITORY + 1, TERRITORY + 2, TERRITORY + 3, TERRITORY + 4))
         .isEqualTo(TERRITORY + 3);

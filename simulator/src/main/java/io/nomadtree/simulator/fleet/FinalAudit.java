@@ -57,6 +57,9 @@ record FinalAudit(Workload workload, Auditor auditor, List<Long> pastTimestamps)
     RandomGenerator random = RandomStream.FINAL_READS.createRandom(workload.seed(), -1);
     List<ReadRequest> reads = new ArrayList<>();
     reads.add(ReadRequest.newBuilder().setPath(layout.getRootPath()).setDepth(1).build());
+    if (workload.tree().hasRegions()) {
+      reads.add(ReadRequest.newBuilder().setPath(layout.getRegionsPath()).setDepth(2).build());
+    }
     addReads(TreeLayout.subscribeToSubtree(layout.getPricesPath()), 1, random, reads);
     addReads(TreeLayout.subscribeToSubtree(layout.getKeyAccountsPath()), 1, random, reads);
     Parallel.forEach(reads, CONCURRENT_READ_COUNT, read -> auditor.readSubtree(read, _ -> {}));
@@ -68,11 +71,11 @@ record FinalAudit(Workload workload, Auditor auditor, List<Long> pastTimestamps)
    */
   boolean hasExpectedRegions() {
     TreeLayout layout = new TreeLayout(workload.tree());
-    return hasChildren(
-            layout.getStockPath(), workload.tree().warehouseCount(), TreeLayout::getWarehouseName)
-        && hasChildren(
-            layout.getTerritoriesPath(),
+    return hasNodes(
+            workload.tree().warehouseCount(), layout::getStockPath, TreeLayout::getWarehouseName)
+        && hasNodes(
             workload.tree().territoryCount(),
+            layout::getTerritoriesPath,
             TreeLayout::getTerritoryName);
   }
 
@@ -87,10 +90,19 @@ record FinalAudit(Workload workload, Auditor auditor, List<Long> pastTimestamps)
         .count();
   }
 
-  private boolean hasChildren(String path, int count, IntFunction<String> getName) {
-    return auditor
-        .listChildNames(path)
-        .equals(IntStream.range(0, count).mapToObj(getName).sorted().toList());
+  /** Returns whether the parents of {@code count} nodes have exactly those children. */
+  private boolean hasNodes(
+      int count, IntFunction<String> getParentPath, IntFunction<String> getName) {
+    return IntStream.range(0, count)
+        .boxed()
+        .collect(Collectors.groupingBy(getParentPath::apply))
+        .entrySet()
+        .stream()
+        .allMatch(
+            siblings ->
+                auditor
+                    .listChildNames(siblings.getKey())
+                    .equals(siblings.getValue().stream().map(getName::apply).sorted().toList()));
   }
 
   /** Adds a current read of {@code subtree}, and a past one with {@code pastProbability}. */

@@ -79,7 +79,7 @@ public final class FleetPlan {
         IntStream.range(0, fleet.territoriesPerDevice())
             .mapToObj(offset -> (firstTerritory + offset) % territoryCount)
             .toList(),
-        getWarehouse(firstTerritory),
+        workload.tree().getWarehouse(firstTerritory),
         keyAccounts,
         offlineHours,
         getLastSyncStep(offlineHours),
@@ -88,12 +88,6 @@ public final class FleetPlan {
             (sampleArrivalSeconds(getBurstSeconds(kind, keyAccounts), random) * MICROS_PER_SECOND),
         kind == DeviceProfile.Kind.COMPACT && random.nextDouble() < fleet.restoredShare(),
         kind == DeviceProfile.Kind.COMPACT && random.nextDouble() < fleet.concurrentResendShare());
-  }
-
-  /** Returns the warehouse that supplies a territory. */
-  public int getWarehouse(int territory) {
-    return (int)
-        ((long) territory * workload.tree().warehouseCount() / workload.tree().territoryCount());
   }
 
   private DeviceProfile.Kind getKind(int index) {

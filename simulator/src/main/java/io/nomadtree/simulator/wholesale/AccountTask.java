@@ -4,7 +4,6 @@ import io.nomadtree.client.TransactionBuilder;
 import io.nomadtree.client.view.TreeNode;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.protocol.Subscription;
-import io.nomadtree.simulator.plan.FleetPlan;
 import io.nomadtree.simulator.workload.BackOfficeSettings.Activity;
 import io.nomadtree.simulator.workload.TreeSettings;
 import io.nomadtree.simulator.workload.Workload;
@@ -41,12 +40,12 @@ final class AccountTask {
     }
   }
 
-  private AccountTask(Workload workload, FleetPlan plan, int territory, SplittableRandom random) {
+  private AccountTask(Workload workload, int territory, SplittableRandom random) {
     this.workload = workload;
     layout = new TreeLayout(workload.tree());
     this.territory = territory;
     this.random = random;
-    warehouse = plan.getWarehouse(territory);
+    warehouse = workload.tree().getWarehouse(territory);
     int territoryCount = workload.tree().territoryCount();
     destinationTerritory =
         (territory + 1 + random.nextInt(Math.max(1, territoryCount - 1))) % territoryCount;
@@ -65,7 +64,6 @@ final class AccountTask {
                 Action.REASSIGN, activity.reassignedShare() * accountCount,
                 Action.ARCHIVE, activity.archivedShare() * accountCount,
                 Action.MERGE, activity.mergedShare() * accountCount));
-    FleetPlan plan = new FleetPlan(workload);
     SortedMap<Integer, AccountTask> tasks = new TreeMap<>();
     counts.forEach(
         (action, count) -> {
@@ -73,7 +71,7 @@ final class AccountTask {
             tasks
                 .computeIfAbsent(
                     random.nextInt(tree.territoryCount()),
-                    territory -> new AccountTask(workload, plan, territory, random.split()))
+                    territory -> new AccountTask(workload, territory, random.split()))
                 .actions
                 .add(action);
           }

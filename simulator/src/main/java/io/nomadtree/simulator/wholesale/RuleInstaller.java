@@ -11,6 +11,7 @@ import io.nomadtree.simulator.device.DeviceFactory;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 
@@ -23,8 +24,11 @@ public final class RuleInstaller {
       ClusterEndpoint endpoint, TreeLayout layout, DeviceFactory devices)
       throws IOException, InterruptedException {
     String root = layout.getRootPath().equals("/") ? "" : layout.getRootPath();
-    TransactionId commit =
-        addRules(endpoint, readResource(RuleInstaller.class, "rules.json").replace("ROOT", root));
+    String rules = readResource(RuleInstaller.class, "rules.json");
+    for (String name : List.of(TreeLayout.STOCK, TreeLayout.TERRITORIES)) {
+      rules = rules.replace("ROOT/" + name, layout.getRegionalPath("*", name));
+    }
+    TransactionId commit = addRules(endpoint, rules.replace("ROOT", root));
     devices.recordOnlineCommit(commit);
   }
 

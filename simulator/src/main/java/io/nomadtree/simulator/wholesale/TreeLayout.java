@@ -12,6 +12,8 @@ import java.util.List;
 public final class TreeLayout {
   public static final String ORDERS = "orders";
   static final String VISITS = "visits";
+  static final String STOCK = "stock";
+  static final String TERRITORIES = "territories";
 
   public static final String AVAILABLE = "available";
   public static final String BALANCE = "balance";
@@ -20,18 +22,22 @@ public final class TreeLayout {
   static final String CREDIT_HOLD = "creditHold";
   static final String PRICE = "price";
 
-  /** The names between a contact and its account's archive, whose content no device carries. */
-  static final List<String> ARCHIVE_NAMES = List.of("history", "archive");
+  /**
+   * The path from a contact to the first node in its account's archive, whose content no device
+   * carries. With that node, the checker expects what imported rows cause: that a delete of the
+   * account ends unobserved data.
+   */
+  static final List<String> ARCHIVE_NAMES = List.of("history", "archive", "origin");
 
   /** The level of order lines and of archive nodes below their territory. */
   private static final int TERRITORY_DEPTH = 4;
 
   private final String root;
-  private final boolean hasArchives;
+  private final TreeSettings tree;
 
   public TreeLayout(TreeSettings tree) {
     root = tree.root();
-    hasArchives = tree.hasArchives();
+    this.tree = tree;
   }
 
   public String getRootPath() {
@@ -42,12 +48,28 @@ public final class TreeLayout {
     return getTopPath("prices");
   }
 
-  public String getStockPath() {
-    return getTopPath("stock");
+  /** Returns the parent of {@code warehouse}. */
+  public String getStockPath(int warehouse) {
+    return getRegionalPath(getRegionName(warehouse), STOCK);
   }
 
-  public String getTerritoriesPath() {
-    return getTopPath("territories");
+  /** Returns the parent of {@code territory}. */
+  public String getTerritoriesPath(int territory) {
+    return getRegionalPath(getRegionName(tree.getWarehouse(territory)), TERRITORIES);
+  }
+
+  /** Returns the path of the directory {@code name}, which each region has, or else the root. */
+  String getRegionalPath(String regionName, String name) {
+    return tree.hasRegions() ? getRegionsPath() + "/" + regionName + "/" + name : getTopPath(name);
+  }
+
+  /** The node exists only in a tree with regions. */
+  public String getRegionsPath() {
+    return getTopPath("regions");
+  }
+
+  static String getRegionName(int warehouse) {
+    return "region-" + warehouse;
   }
 
   public String getKeyAccountsPath() {
@@ -55,7 +77,10 @@ public final class TreeLayout {
   }
 
   List<String> getTopPaths() {
-    return List.of(getPricesPath(), getStockPath(), getTerritoriesPath(), getKeyAccountsPath());
+    return tree.hasRegions()
+        ? List.of(getPricesPath(), getRegionsPath(), getKeyAccountsPath())
+        : List.of(
+            getPricesPath(), getTopPath(STOCK), getTopPath(TERRITORIES), getKeyAccountsPath());
   }
 
   private String getTopPath(String name) {
@@ -65,14 +90,18 @@ public final class TreeLayout {
   /** Returns a principal that may read what all reps of a warehouse carry. */
   public Principal getTemplatePrincipal() {
     return new Principal(
-        "template", false, List.of(getPricesPath(), getStockPath()), List.of(), List.of());
+        "template",
+        false,
+        List.of(getPricesPath(), tree.hasRegions() ? getRegionsPath() : getTopPath(STOCK)),
+        List.of(),
+        List.of());
   }
 
   /** Returns a subscription to a territory, without the content of archives. */
   public Subscription subscribeToTerritory(int territory) {
     Subscription.Builder subscription =
         Subscription.newBuilder().setPath(getTerritoryPath(territory));
-    return (hasArchives ? subscription.setDepth(TERRITORY_DEPTH) : subscription).build();
+    return (tree.hasArchives() ? subscription.setDepth(TERRITORY_DEPTH) : subscription).build();
   }
 
   static String getProductName(int product) {
@@ -88,7 +117,7 @@ public final class TreeLayout {
   }
 
   public String getWarehousePath(int warehouse) {
-    return getStockPath() + "/" + getWarehouseName(warehouse);
+    return getStockPath(warehouse) + "/" + getWarehouseName(warehouse);
   }
 
   String getStockPath(int warehouse, int product) {
@@ -100,7 +129,7 @@ public final class TreeLayout {
   }
 
   public String getTerritoryPath(int territory) {
-    return getTerritoriesPath() + "/" + getTerritoryName(territory);
+    return getTerritoriesPath(territory) + "/" + getTerritoryName(territory);
   }
 
   /** The name is unique in the whole tree, so that the account can move to any territory. */

@@ -24,6 +24,7 @@ import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 
 /**
  * Creates the initial tree through ordinary recorded devices. Each loader has a fixed share of the
@@ -98,14 +99,19 @@ public final class TreeLoader {
             region.listIndexes(tree.territoryCount()),
             1 + tree.accountsPerTerritory() * operationsPerAccount,
             this::insertTerritory));
+    List<Subscription> subscriptions =
+        Stream.concat(
+                region.listIndexes(tree.territoryCount()).stream().map(layout::getTerritoriesPath),
+                region.listIndexes(tree.warehouseCount()).stream().map(layout::getStockPath))
+            .distinct()
+            .map(TreeLayout::subscribeToNode)
+            .collect(Collectors.toCollection(ArrayList::new));
+    subscriptions.add(TreeLayout.subscribeToSubtree(layout.getPricesPath()));
     runBatches(
         region.qualifyName("loader"),
         layout.getOfficePrincipal(region),
         templates::createPriceStore,
-        List.of(
-            TreeLayout.subscribeToNode(layout.getTerritoriesPath()),
-            TreeLayout.subscribeToNode(layout.getStockPath()),
-            TreeLayout.subscribeToSubtree(layout.getPricesPath())),
+        subscriptions,
         batches);
   }
 
@@ -145,12 +151,26 @@ public final class TreeLoader {
     for (String path : layout.getTopPaths()) {
       transaction.insert(root, TreePaths.parse(path).getLast(), Map.of(), Placement.SPREAD);
     }
+    for (int index = 0; tree.hasRegions() && index < tree.warehouseCount(); index++) {
+      NodeId region =
+          transaction.insert(
+              transaction.resolve(layout.getRegionsPath()),
+              TreeLayout.getRegionName(index),
+              Map.of(),
+              Placement.SPREAD);
+      transaction.insert(region, TreeLayout.STOCK, Map.of(), Placement.REGIONAL);
+      transaction.insert(region, TreeLayout.TERRITORIES, Map.of(), Placement.REGIONAL);
+    }
     RandomGenerator random = RandomStream.LOAD.createRandom(workload.seed(), -1);
     for (int index = 0; index < tree.keyAccounts().size(); index++) {
       NodeId parent = transaction.resolve(layout.getKeyAccountsPath());
       String name = TreeLayout.getKeyAccountName(index);
       sales.insertAccount(transaction, parent, name, Placement.SPREAD, random);
     }
+  }
+
+  private Placement getRegionalPlacement() {
+    return tree.hasRegions() ? Placement.REGIONAL : Placement.SPREAD;
   }
 
   private void insertProduct(TransactionBuilder transaction, int product, RandomGenerator random) {
@@ -167,10 +187,10 @@ public final class TreeLoader {
   private void insertWarehouse(TransactionBuilder transaction, int index, RandomGenerator random) {
     NodeId warehouse =
         transaction.insert(
-            transaction.resolve(layout.getStockPath()),
+            transaction.resolve(layout.getStockPath(index)),
             TreeLayout.getWarehouseName(index),
             Map.of(),
-            Placement.SPREAD);
+            getRegionalPlacement());
     for (int product = 0; product < tree.stockedProductCount(); product++) {
       transaction.insert(
           warehouse,
@@ -182,10 +202,10 @@ public final class TreeLoader {
   private void insertTerritory(TransactionBuilder transaction, int index, RandomGenerator random) {
     NodeId territory =
         transaction.insert(
-            transaction.resolve(layout.getTerritoriesPath()),
+            transaction.resolve(layout.getTerritoriesPath(index)),
             TreeLayout.getTerritoryName(index),
             Map.of(),
-            Placement.SPREAD);
+            getRegionalPlacement());
     List<NodeId> accounts = new ArrayList<>();
     for (int account = 0; account < tree.accountsPerTerritory(); account++) {
       String name = TreeLayout.getAccountName(index, account);

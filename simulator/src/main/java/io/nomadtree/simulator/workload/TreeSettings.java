@@ -13,6 +13,8 @@ import java.util.List;
  * @param root "/", or a new top-level node, so that the cluster can hold other data
  * @param hasArchives whether each account has a node for data that the run neither reads nor models
  * @param hasRules whether the server enforces the wholesaler's rules on the reps
+ * @param hasRegions whether each warehouse and its territories are below one region node, with
+ *     regional placement
  * @param ordersPerAccount the mean; the orders of a territory follow {@code accountSkew}
  * @param accountSkew the Zipf exponent of the accounts in a territory
  * @param productSkew the Zipf exponent of the products
@@ -23,6 +25,7 @@ public record TreeSettings(
     String root,
     boolean hasArchives,
     boolean hasRules,
+    boolean hasRegions,
     int territoryCount,
     int accountsPerTerritory,
     double ordersPerAccount,
@@ -55,6 +58,11 @@ public record TreeSettings(
     checkAtMost("stockedProductCount", stockedProductCount, "productCount", productCount);
     checkAtLeast("initialStock", initialStock, 0);
     checkAtLeast("textLength", textLength, 1);
+  }
+
+  /** Returns the warehouse that supplies {@code territory}. */
+  public int getWarehouse(int territory) {
+    return (int) ((long) territory * warehouseCount / territoryCount);
   }
 
   @JsonIgnore
