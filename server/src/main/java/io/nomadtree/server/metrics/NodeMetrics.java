@@ -7,6 +7,7 @@ import io.nomadtree.protocol.ReplicaStatus;
 import io.nomadtree.server.archive.ArchiveGate;
 import io.nomadtree.server.auth.Principal;
 import io.nomadtree.server.download.PageCache;
+import io.nomadtree.server.runtime.Transport;
 import io.nomadtree.server.storage.FileStorageEngine;
 import io.nomadtree.server.time.ClusterTime;
 import io.prometheus.metrics.core.metrics.CounterWithCallback;
@@ -21,10 +22,12 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.function.DoubleSupplier;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 
 /** All Prometheus metrics of one node, as docs/operations/operations.md lists them. Thread-safe. */
 public final class NodeMetrics {
@@ -104,6 +107,44 @@ public final class NodeMetrics {
         .name("nomadtree_unarchived_replies_total")
         .help("Replies that were sent or failed because the archive had not caught up.")
         .callback(callback -> callback.call((double) gate.getUnarchivedReplyCount()))
+        .register(registry);
+  }
+
+  /**
+   * Adds the counts of the traffic within the cluster.
+   *
+   * @param calls by shard ID and kind
+   */
+  public void addTraffic(
+      Supplier<Map<Integer, Map<String, Long>>> calls,
+      ToLongFunction<Transport.Channel> getMessageCount) {
+    CounterWithCallback.builder()
+        .name("nomadtree_calls_total")
+        .help("Calls that this node has served as the leader of a shard, its own included.")
+        .labelNames("shard", "kind")
+        .callback(
+            callback -> {
+              for (Map.Entry<Integer, Map<String, Long>> shard : calls.get().entrySet()) {
+                shard
+                    .getValue()
+                    .forEach(
+                        (kind, count) ->
+                            callback.call((double) count, shard.getKey().toString(), kind));
+              }
+            })
+        .register(registry);
+    CounterWithCallback.builder()
+        .name("nomadtree_peer_messages_total")
+        .help("Messages that this node has sent to other nodes.")
+        .labelNames("channel")
+        .callback(
+            callback -> {
+              for (Transport.Channel channel : Transport.Channel.values()) {
+                callback.call(
+                    (double) getMessageCount.applyAsLong(channel),
+                    channel.name().toLowerCase(Locale.ROOT));
+              }
+            })
         .register(registry);
   }
 

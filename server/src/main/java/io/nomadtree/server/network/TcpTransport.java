@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLongArray;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -46,6 +47,7 @@ public final class TcpTransport implements Transport, AutoCloseable {
   private final ConnectionFactory factory;
   private final ChannelDispatcher dispatcher;
   private final AtomicBoolean isFlushScheduled = new AtomicBoolean();
+  private final AtomicLongArray messageCounts = new AtomicLongArray(Channel.values().length);
 
   /** Each list is indexed by the ordinal of a channel. */
   private final Map<Integer, List<PeerLink>> linksByNodeId = new ConcurrentHashMap<>();
@@ -126,6 +128,11 @@ public final class TcpTransport implements Transport, AutoCloseable {
   }
 
   /** Returns the connection that has queued {@code message}, or null if it was dropped. */
+  /** Returns the messages that this node has sent, or dropped for lack of a connection. */
+  public long getMessageCount(Channel channel) {
+    return messageCounts.get(channel.ordinal());
+  }
+
   private @Nullable Connection enqueue(int targetNodeId, SendQueue.Message message) {
     List<PeerLink> links = linksByNodeId.get(targetNodeId);
     if (links == null || dispatcher.isClosed()) {
@@ -140,6 +147,7 @@ public final class TcpTransport implements Transport, AutoCloseable {
           MAX_MESSAGE_BYTES);
       return null;
     }
+    messageCounts.incrementAndGet(message.channel().ordinal());
     Connection connection =
         ChannelDispatcher.SHARING_CHANNELS.contains(message.channel())
                 && message.size() <= MAX_SHARED_MESSAGE_BYTES

@@ -12,12 +12,14 @@ import io.nomadtree.server.rpc.Futures;
 import io.nomadtree.server.rpc.LocalReplica;
 import io.nomadtree.server.rpc.NotLeaderException;
 import io.nomadtree.server.runtime.Scheduler;
+import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.IntConsumer;
 
 /**
@@ -42,6 +44,7 @@ public abstract class GroupReplica implements ReplicatedStateMachine, LocalRepli
 
   private volatile long servingTerm;
   private final AtomicLong requestCount = new AtomicLong();
+  private final Map<Enum<?>, LongAdder> requestCountsByKind = new ConcurrentHashMap<>();
 
   protected GroupReplica(Context context) {
     this.context = context;
@@ -70,6 +73,15 @@ public abstract class GroupReplica implements ReplicatedStateMachine, LocalRepli
 
   final long getRequestCount() {
     return requestCount.get();
+  }
+
+  /** Returns the requests that this replica has served as the leader, by kind in lower case. */
+  final Map<String, Long> getRequestCountsByKind() {
+    Map<String, Long> counts = new TreeMap<>();
+    requestCountsByKind.forEach(
+        (kind, count) ->
+            counts.merge(kind.name().toLowerCase(Locale.ROOT), count.sum(), Long::sum));
+    return counts;
   }
 
   final void start(Replication replication, GroupPlacement placement) {
@@ -136,6 +148,11 @@ public abstract class GroupReplica implements ReplicatedStateMachine, LocalRepli
             return;
           }
           long requestNumber = requestCount.getAndIncrement();
+          Enum<?> kind =
+              request.hasInspection()
+                  ? request.getInspection().getKindCase()
+                  : request.getKindCase();
+          requestCountsByKind.computeIfAbsent(kind, _ -> new LongAdder()).increment();
           pendingResponses.put(requestNumber, response);
           Executor completer =
               completion -> {

@@ -23,6 +23,8 @@ import io.nomadtree.server.runtime.Scheduler;
 import io.nomadtree.server.runtime.Transport;
 import io.nomadtree.server.storage.Messages;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.slf4j.Logger;
@@ -127,6 +129,15 @@ public final class Topology {
 
   public ClusterMap getMap() {
     return map;
+  }
+
+  /** Returns the calls that this node's replicas have served, by group ID and kind. */
+  public Map<Integer, Map<String, Long>> countCalls() {
+    Map<Integer, Map<String, Long>> counts = new TreeMap<>();
+    for (GroupReplica replica : replicas.join().getAll()) {
+      counts.put(replica.getContext().groupId(), replica.getRequestCountsByKind());
+    }
+    return counts;
   }
 
   /** Returns the status of this node's replicas by group ID, the metadata group's included. */
