@@ -4,18 +4,11 @@ import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.nomadtree.bench.workload.Profiler;
-import io.nomadtree.simulator.fleet.Simulation;
-import io.nomadtree.simulator.fleet.SimulationOptions;
 import io.nomadtree.simulator.report.Percentiles;
 import io.nomadtree.simulator.report.Report;
-import io.nomadtree.simulator.report.ReportWriter;
 import io.nomadtree.simulator.workload.Workload;
-import io.nomadtree.simulator.workload.WorkloadReader;
 import java.io.IOException;
-import java.io.PrintWriter;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -24,8 +17,8 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Parameters;
 
 /** The command behind {@code bench/measure-sync}. */
 @Command(
@@ -39,12 +32,6 @@ public final class SyncBenchmark implements Callable<Integer> {
   private static final int DEVICES_PER_WAREHOUSE = 1000;
   private static final int DEVICES_PER_PROCESS = 15_000;
   private static final int LISTED_CLASS_COUNT = 30;
-
-  @Option(names = "--workload-directory", hidden = true, required = true)
-  private Path workloadDirectory;
-
-  @Option(names = "--temporary-directory", hidden = true, required = true)
-  private Path temporaryDirectory;
 
   @Option(names = "--devices", description = "The fleet. The last half of its syncs is measured.")
   private int deviceCount = 8000;
@@ -67,17 +54,7 @@ public final class SyncBenchmark implements Callable<Integer> {
   @Option(names = "--warm-up-seconds", description = "The limit of the nodes' own warm-up.")
   private int warmUpSeconds = 20;
 
-  @Option(names = "--jvm-option", description = "A further option of the nodes' JVMs.")
-  private List<String> jvmOptions = new ArrayList<>();
-
-  @Option(names = "--report", description = "Write the simulator's JSON report to this file.")
-  private @Nullable Path reportFile;
-
-  @Option(names = "--work-dir", description = "Keep the nodes' data and logs there.")
-  private @Nullable Path workDirectory;
-
-  @Parameters(paramLabel = "WORKLOAD", description = "Files that override the workload.")
-  private List<Path> overrideFiles = new ArrayList<>();
+  @Mixin private BenchmarkOptions common;
 
   public static void main(String[] arguments) {
     System.exit(new CommandLine(new SyncBenchmark()).execute(arguments));
@@ -93,23 +70,15 @@ public final class SyncBenchmark implements Callable<Integer> {
             syncCount / 2,
             profileFile == null
                 ? null
-                : new StormMeter.ProfileRequest(profileEvent, profileFile, temporaryDirectory));
-    Report report =
-        Simulation.run(
-            workload,
-            new SimulationOptions(
-                null, workDirectory, null, SimulationOptions.Hooks.NONE, null, meter),
-            new PrintWriter(System.err, true, StandardCharsets.UTF_8));
-    if (reportFile != null) {
-      ReportWriter.writeJson(report, reportFile);
-    }
+                : new StormMeter.ProfileRequest(
+                    profileEvent, profileFile, common.temporaryDirectory));
+    Report report = common.runSimulation(workload, meter);
     if (profileFile != null) {
       ProfileSummary profile = new ProfileSummary(profileFile);
       printValues("% of the profile by class", profile.getSharesByClass(), 100, LISTED_CLASS_COUNT);
       printValues("% of the profile by package", profile.getSharesByPackage(), 100, 25);
     }
     if (!report.hasPassed()) {
-      System.out.print(ReportWriter.formatSummary(report));
       return 1;
     }
     printResult(meter.getResult(), report, syncCount);
@@ -128,7 +97,7 @@ public final class SyncBenchmark implements Callable<Integer> {
             // A compiler thread that ends would take its CPU time with it.
             .add("-XX:-UseDynamicNumberOfCompilerThreads");
     Profiler.JVM_OPTIONS.forEach(options::add);
-    jvmOptions.forEach(options::add);
+    common.jvmOptions.forEach(options::add);
     settings
         .putObject("tree")
         .put("territoryCount", deviceCount)
@@ -142,15 +111,8 @@ public final class SyncBenchmark implements Callable<Integer> {
     if (arrivalRate > 0) {
       storm.put("seconds", Math.ceilDiv(deviceCount, arrivalRate)).put("maxConcurrentSyncCount", 0);
     }
-    Path settingsFile = temporaryDirectory.resolve("options.json");
-    mapper.writeValue(settingsFile.toFile(), settings);
-    List<Path> files = new ArrayList<>();
-    for (String name : List.of("saturation", "production", "overrides/deferred-replies")) {
-      files.add(workloadDirectory.resolve(name + ".json"));
-    }
-    files.add(settingsFile);
-    files.addAll(overrideFiles);
-    return WorkloadReader.readFiles(files.toArray(Path[]::new));
+    return common.readWorkload(
+        List.of("saturation", "production", "overrides/deferred-replies"), settings);
   }
 
   private void printResult(StormMeter.Result result, Report report, int syncCount) {
