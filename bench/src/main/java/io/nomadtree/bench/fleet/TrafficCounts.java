@@ -7,6 +7,7 @@ import static io.nomadtree.bench.fleet.TrafficMeter.SECONDS;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.server.cluster.JsonClient;
 import io.nomadtree.server.cluster.LocalCluster;
@@ -96,16 +97,19 @@ final class TrafficCounts implements StormObserver {
     countRequests(
         "One read of a node", _ -> client.get("/v1/tree", Map.of("node", territory, "depth", 0)));
     // A guard alone changes nothing, so the checker need not know the transaction.
-    String transaction =
-        """
-        {"idempotencyKey": "%d", "operations": [{"op": "expect", "node": "%s", "field": "x", "equals": null}]}
-        """;
     countRequests(
-        "One `/v1/transact`",
-        index ->
-            client.post(
-                "/v1/transact",
-                new JsonMapper().readTree(transaction.formatted(index, territory))));
+        "One `/v1/transact`", index -> client.post("/v1/transact", createGuard(index, territory)));
+  }
+
+  private static JsonNode createGuard(int index, String path) {
+    ObjectNode body = new JsonMapper().createObjectNode().put("idempotencyKey", "guard-" + index);
+    body.putArray("operations")
+        .addObject()
+        .put("op", "expect")
+        .put("node", path)
+        .put("field", "absent")
+        .putNull("equals");
+    return body;
   }
 
   private void countLiveUpdates() throws IOException, InterruptedException {
@@ -138,8 +142,10 @@ final class TrafficCounts implements StormObserver {
     Counters start = getMeter().takeSample();
     getCluster().getClient().openConnection(url, TIMEOUT_MILLIS).getInputStream().close();
     Counters counters =
-        getMeter().measureSince(start, idleRates).addAll(earlierRates, -WINDOW.toSeconds());
-    addTrafficRows("A waiting feed consumer, each second", counters, WINDOW.toSeconds());
+        getMeter()
+            .measureSince(start, idleRates)
+            .addAll(earlierRates, (double) -WINDOW.toSeconds());
+    addTrafficRows("A waiting feed consumer, each second", counters, (double) WINDOW.toSeconds());
   }
 
   private void countRequests(String title, Request request)

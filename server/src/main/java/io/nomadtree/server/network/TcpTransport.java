@@ -127,12 +127,12 @@ public final class TcpTransport implements Transport, AutoCloseable {
                 .toList());
   }
 
-  /** Returns the connection that has queued {@code message}, or null if it was dropped. */
   /** Returns the messages that this node has sent, or dropped for lack of a connection. */
   public long getMessageCount(Channel channel) {
     return messageCounts.get(channel.ordinal());
   }
 
+  /** Returns the connection that has queued {@code message}, or null if it was dropped. */
   private @Nullable Connection enqueue(int targetNodeId, SendQueue.Message message) {
     List<PeerLink> links = linksByNodeId.get(targetNodeId);
     if (links == null || dispatcher.isClosed()) {
