@@ -27,7 +27,7 @@ public final class TailUpload {
   public static boolean isPartOfReplay(ShardRequest request) {
     return switch (request.getKindCase()) {
       case UPLOAD -> request.getUpload().getIsExactOrder();
-      case PREPARE, FINISH, RESOLVE, HEADERS -> true;
+      case PREPARE, FINISH, RESOLVE, HEADERS, LEASE -> true;
       default -> request.getInspection().hasSources();
     };
   }

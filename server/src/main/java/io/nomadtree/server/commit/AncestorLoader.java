@@ -6,7 +6,6 @@ import io.nomadtree.server.rpc.Futures;
 import io.nomadtree.server.rpc.ShardMap;
 import io.nomadtree.server.rpc.ShardRouter;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -14,9 +13,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
-import java.util.function.Consumer;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /**
  * Reads the headers of ancestors for one attempt, without locks.
@@ -25,9 +22,6 @@ import java.util.stream.Stream;
  */
 record AncestorLoader(
     Upload upload, ShardRouter router, ShardMap shardMap, Set<Integer> downShardIds) {
-  /** After this time without an answer from the root's shard, the nodes' own shards are asked. */
-  private static final long ROOT_TIMEOUT_MILLIS = 50;
-
   boolean isShardDown(NodeId node) {
     return downShardIds.contains(shardMap.getShardId(node.placementKey())) || isShardBlocked(node);
   }
@@ -51,52 +45,23 @@ record AncestorLoader(
    * Loads present positions. If a commit is in progress, an entry can end before the upload's
    * arrival. It is empty if the node's shard is down, and no path of the grants leads to the node.
    */
-  CompletableFuture<Map<NodeId, Optional<AncestorCache.Entry>>> loadRecent(
-      Set<NodeId> requested, boolean isRootLocked) {
+  CompletableFuture<Map<NodeId, Optional<AncestorCache.Entry>>> loadRecent(Set<NodeId> requested) {
     long arrival = upload.context().getArrivalTimestamp();
-    Map<NodeId, Optional<AncestorCache.Entry>> entries = new LinkedHashMap<>();
-    requested.forEach(node -> entries.put(node, Optional.empty()));
-    Consumer<Map<NodeId, AncestorCache.Entry>> addAnswer =
-        answer -> answer.forEach((node, entry) -> entries.put(node, Optional.of(entry)));
-
-    // A read of the root's edges could wait for this attempt's own lock.
-    return confirmAtRoot(isRootLocked ? Set.of() : requested, arrival)
-        .thenCompose(
-            confirmed -> {
-              addAnswer.accept(confirmed);
-              Set<NodeId> remaining = new LinkedHashSet<>(requested);
-              remaining.removeAll(confirmed.keySet());
-              return loadByShard(
-                  remaining,
-                  (shardId, nodes) ->
-                      readHeaders(shardId, nodes, 0)
-                          .exceptionallyCompose(
-                              error -> locateNodes(shardId, nodes, arrival, arrival, error)));
-            })
+    return loadByShard(
+            requested,
+            (shardId, nodes) ->
+                readHeaders(shardId, nodes, 0)
+                    .exceptionallyCompose(
+                        error -> locateNodes(shardId, nodes, arrival, arrival, error)))
         .thenApply(
             answers -> {
-              answers.forEach(addAnswer);
+              Map<NodeId, Optional<AncestorCache.Entry>> entries = new LinkedHashMap<>();
+              requested.forEach(node -> entries.put(node, Optional.empty()));
+              for (Map<NodeId, AncestorCache.Entry> answer : answers) {
+                answer.forEach((node, entry) -> entries.put(node, Optional.of(entry)));
+              }
               return entries;
             });
-  }
-
-  /** The root's shard confirms all cached top-level nodes, so their own shards get no call. */
-  private CompletableFuture<Map<NodeId, AncestorCache.Entry>> confirmAtRoot(
-      Set<NodeId> nodes, long timestamp) {
-    List<List<String>> paths =
-        nodes.stream()
-            .flatMap(node -> Stream.ofNullable(upload.context().ancestors().get(node)))
-            .flatMap(entry -> Stream.ofNullable(entry.history().getAt(timestamp)))
-            .filter(header -> header.parent().isRoot() && !header.name().isEmpty())
-            .map(header -> List.of(header.name()))
-            .toList();
-    CompletableFuture<Map<NodeId, AncestorCache.Entry>> confirmed =
-        new AncestorLocator(router, /* unavailableShardId= */ -1, timestamp, timestamp)
-            .locateOnPaths(List.copyOf(nodes), paths);
-    if (!confirmed.isDone()) {
-      router.getScheduler().schedule(() -> confirmed.complete(Map.of()), ROOT_TIMEOUT_MILLIS);
-    }
-    return confirmed;
   }
 
   private <T> CompletableFuture<List<T>> loadByShard(
@@ -119,10 +84,10 @@ record AncestorLoader(
 
   private CompletableFuture<Map<NodeId, AncestorCache.Entry>> readHeaders(
       int shardId, List<NodeId> nodes, long minimumTimestamp) {
-    UploadContext context = upload.context();
-    return context
+    return upload
+        .context()
         .ancestors()
-        .load(shardMap.getShard(shardId), nodes, minimumTimestamp, context.getArrivalTimestamp())
+        .load(shardMap.getShard(shardId), nodes, minimumTimestamp)
         .whenComplete(
             (_, error) -> {
               if (error == null) {

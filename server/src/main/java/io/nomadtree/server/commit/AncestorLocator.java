@@ -40,11 +40,6 @@ record AncestorLocator(ShardRouter router, int unavailableShardId, long from, lo
             .flatMap(List::stream)
             .map(TreePaths::parse)
             .toList();
-    return locateOnPaths(nodes, paths);
-  }
-
-  CompletableFuture<Map<NodeId, AncestorCache.Entry>> locateOnPaths(
-      List<NodeId> nodes, List<List<String>> paths) {
     return searchLevel(listSteps(NodeId.ROOT, paths), nodes, new LinkedHashMap<>());
   }
 

@@ -154,10 +154,11 @@ final class Attempt {
     if (earlierLocks != null) {
       plan.widenLocks(earlierLocks);
     }
-    // The authorizer follows paths at the bases, unless the token may write everywhere.
-    long parentsThrough =
-        upload.context().grants().allows(Grants.Right.WRITE) ? 0 : getHighestBase();
-    return createRound(plan, parentsThrough, earlierLocks != null);
+    // Grants and rules follow paths, unless the token may write everywhere under no rule.
+    boolean needsParents =
+        !upload.context().grants().allows(Grants.Right.WRITE)
+            || !upload.context().getRules().isEmpty();
+    return createRound(plan, needsParents, earlierLocks != null);
   }
 
   CompletableFuture<Proposal> getResult() {
@@ -189,13 +190,13 @@ final class Attempt {
   }
 
   private Supplier<CompletableFuture<?>> createRound(
-      Needs needs, long parentsThrough, boolean isOrdered) {
+      Needs needs, boolean needsParents, boolean isOrdered) {
     Map<Integer, PrepareRequest> requests = new TreeMap<>();
     shardRounds = needs.encodeByShard(shardMap);
     for (Map.Entry<Integer, ShardRound> round : shardRounds.entrySet()) {
       int shardId = round.getKey();
       ByteString locks = round.getValue().getLocks();
-      round.getValue().query.setParentsThrough(parentsThrough);
+      round.getValue().query.setNeedsParents(needsParents);
       if (needs.hasOptionalFacts) {
         round
             .getValue()
@@ -231,8 +232,7 @@ final class Attempt {
     CompletableFuture<List<Map<NodeId, AncestorCache.Entry>>> ancestors =
         ancestorLoader.loadRequired(needs.ancestors);
     CompletableFuture<Map<NodeId, Optional<AncestorCache.Entry>>> recentAncestors =
-        ancestorLoader.loadRecent(
-            needs.recentAncestors, facts.getPartition(NodeId.ROOT).held != null);
+        ancestorLoader.loadRecent(needs.recentAncestors);
     CompletableFuture<List<Answer>> allAnswers = Futures.collect(answers);
     Futures.onComplete(
         allAnswers
@@ -333,7 +333,7 @@ final class Attempt {
   }
 
   private void addAnswer(Answer answer) {
-    Objects.requireNonNull(shardRounds.get(answer.shardId)).addAnswers(answer.response.getFacts());
+    Objects.requireNonNull(shardRounds.get(answer.shardId)).addAnswers(answer.response);
     if (answer.shardId != key.getShardId()) {
       tokensByShard.put(answer.shardId, answer.response.getToken());
     }
@@ -341,7 +341,8 @@ final class Attempt {
 
   private void evaluate(long[] timestamps) {
     Evaluator evaluator =
-        new Evaluator(upload.context(), upload.chunk(), facts, createPredecessorLoader());
+        new Evaluator(
+            upload.context(), upload.chunk(), facts, createPredecessorLoader(), timestamps);
     List<Evaluator.Outcome> outcomes = new ArrayList<>();
     long effectBytes = 0;
     for (int i = 0; i < timestamps.length; i++) {
@@ -352,7 +353,15 @@ final class Attempt {
     }
     Needs needs = evaluator.getNeeds();
     if (needs.planNextRound()) {
-      var _ = createRound(needs, /* parentsThrough= */ 0, /* isOrdered= */ false).get();
+      var _ = createRound(needs, /* needsParents= */ false, /* isOrdered= */ false).get();
+      return;
+    }
+    LeaseConflict conflict =
+        outcomes.isEmpty() || Trials.isDiscarded(upload.context().request(), outcomes)
+            ? null
+            : LeaseConflict.find(facts, timestamps[0]);
+    if (conflict != null) {
+      awaitLeases(conflict, needs);
       return;
     }
     reserveMemory(effectBytes);
@@ -362,5 +371,22 @@ final class Attempt {
         new DecisionEncoder(upload.context(), shardMap)
             .encode(key, outcomes, tokensByShard, device);
     result.complete(new Proposal(entry, outcomes, device));
+  }
+
+  /**
+   * The first conflict ends the attempt, so that the uploads below those nodes go on. Other nodes
+   * can have leases by the next one, which so keeps its locks while it waits.
+   */
+  private void awaitLeases(LeaseConflict conflict, Needs needs) {
+    if (upload.context().hasRevokedLeases().compareAndSet(false, true)) {
+      throw conflict;
+    }
+    Futures.onComplete(
+        conflict.awaitEnd(leadership),
+        leadership.getExecutor(),
+        _ -> {
+          var _ = createRound(needs, /* needsParents= */ false, /* isOrdered= */ false).get();
+        },
+        result::completeExceptionally);
   }
 }

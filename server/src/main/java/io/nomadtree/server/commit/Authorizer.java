@@ -35,10 +35,10 @@ final class Authorizer implements AccessCheck {
   private final Chain chain;
   private final Facts facts;
   private final Needs needs;
-  private final PathGrants lockedCurrent;
+  private final PathGrants atCommit;
 
   /** The token's grants as of the upload's arrival. It decides only how a commit is labelled. */
-  private final PathGrants approximateCurrent;
+  private final PathGrants atArrival;
 
   private final CurrentAncestors ancestors;
 
@@ -63,16 +63,22 @@ final class Authorizer implements AccessCheck {
   private boolean usedRecordedGrants;
   private boolean isLimitedToOwnWrites;
 
-  Authorizer(UploadContext upload, WorkingTree tree, Chain chain, Facts facts, Needs needs) {
+  Authorizer(
+      UploadContext upload,
+      WorkingTree tree,
+      Chain chain,
+      Facts facts,
+      Needs needs,
+      CurrentAncestors ancestors) {
     this.chain = chain;
     this.upload = upload;
     this.tree = tree;
     this.facts = facts;
     this.needs = needs;
-    ancestors = new CurrentAncestors(upload, tree, facts, needs);
-    lockedCurrent =
-        new PathGrants(upload.grants(), node -> getLastPosition(node, getLockedHistory(node)));
-    approximateCurrent = new PathGrants(upload.grants(), this::findRecentPosition);
+    this.ancestors = ancestors;
+    atCommit =
+        new PathGrants(upload.grants(), node -> getLastPosition(node, getCurrentHistory(node)));
+    atArrival = new PathGrants(upload.grants(), this::findRecentPosition);
   }
 
   @SuppressWarnings("ReferenceEquality") // PinnedGrants returns the token's instance if it can.
@@ -129,7 +135,7 @@ final class Authorizer implements AccessCheck {
   private boolean allows(NodeId node, String childName, Grants.Right right) {
     // A merge can have forwarded the authorized insert of this transaction out of the grants.
     return isGrantedAtBase(node, childName, right)
-        || lockedCurrent.allows(node, childName, right)
+        || atCommit.allows(node, childName, right)
         || isInsertedByCurrentTransaction(node)
         || isAllowedAsOwnPendingNode(node, right);
   }
@@ -150,7 +156,7 @@ final class Authorizer implements AccessCheck {
     }
     clearStaleMemos();
     if (transactionTimestamp != chain.getCurrent().timestamp) {
-      return lockedCurrent.allows(node, "", Grants.Right.READ);
+      return atCommit.allows(node, "", Grants.Right.READ);
     }
     boolean hadUsedRecordedGrants = usedRecordedGrants;
     try {
@@ -201,13 +207,13 @@ final class Authorizer implements AccessCheck {
     return history.isEmpty() ? tree.getHeader(node) : history.headers().getFirst();
   }
 
-  NodeHistory getLockedHistory(NodeId node) {
-    return ancestors.getLockedHistory(node);
+  NodeHistory getCurrentHistory(NodeId node) {
+    return ancestors.getCurrentHistory(node);
   }
 
   @Override
   public NodeId getLockedParent(NodeId node) {
-    NodeHistory history = getLockedHistory(node);
+    NodeHistory history = ancestors.getLockedHistory(node);
     return (history.isEmpty() ? tree.getHeader(node) : history.getLatest()).parent();
   }
 
@@ -226,7 +232,7 @@ final class Authorizer implements AccessCheck {
       return false;
     }
     try {
-      usedRecordedGrants = usedRecordedGrants || !approximateCurrent.allows(node, childName, right);
+      usedRecordedGrants = usedRecordedGrants || !atArrival.allows(node, childName, right);
     } catch (MissingFact _) {
       // The need is recorded, so another evaluation follows. This one goes on to learn its others.
     }
@@ -258,7 +264,7 @@ final class Authorizer implements AccessCheck {
       return false;
     }
     isLimitedToOwnWrites |=
-        !isInsertedByCurrentTransaction(node) && !lockedCurrent.allows(node, childName, right);
+        !isInsertedByCurrentTransaction(node) && !atCommit.allows(node, childName, right);
     return true;
   }
 
@@ -303,7 +309,7 @@ final class Authorizer implements AccessCheck {
     long timestamp = conflict.getCommitTimestamp();
     return wasReadable(node, timestamp)
         || wasReadable(node, timestamp - 1)
-        || lockedCurrent.allows(node, "", Grants.Right.READ);
+        || atCommit.allows(node, "", Grants.Right.READ);
   }
 
   private boolean wasReadable(NodeId node, long timestamp) {
@@ -333,8 +339,8 @@ final class Authorizer implements AccessCheck {
     if (structureVersion != tree.getStructureVersion()) {
       structureVersion = tree.getStructureVersion();
 
-      lockedCurrent.clearMemo();
-      approximateCurrent.clearMemo();
+      atCommit.clearMemo();
+      atArrival.clearMemo();
     }
   }
 
@@ -420,10 +426,7 @@ final class Authorizer implements AccessCheck {
     if (history != null) {
       return history;
     }
-    AncestorCache.Entry entry = facts.ancestors.get(node);
-    if (entry == null || entry.finalThrough() < timestamp) {
-      entry = upload.ancestors().get(node);
-    }
-    return entry == null || entry.finalThrough() < timestamp ? null : entry.history();
+    AncestorCache.Entry entry = ancestors.findFinalEntry(node, timestamp);
+    return entry == null ? null : entry.history();
   }
 }

@@ -327,6 +327,10 @@ public final class Coordinator {
           if (error instanceof Attempt.InsufficientMemory insufficient) {
             // Doubling bounds the number of restarts.
             loadUpload(request, estimateHeapBytes(request, insufficient.usage.toDoubled()), result);
+          } else if (error instanceof LeaseConflict conflict) {
+            leadership.whenDone(
+                conflict.revokeAndAwait(leadership, router),
+                () -> retry(upload, attempt.getLocks(), retryCount, result));
           } else if ((isClash || error instanceof StaleShardMapException)
               && retryCount < MAX_LOCK_RETRY_COUNT) {
             retry(upload, attempt.getLocks(), retryCount + 1, result);

@@ -22,11 +22,55 @@ final class CurrentAncestors {
   private final Needs needs;
   private final Set<NodeId> nodesToLock = new HashSet<>();
 
-  CurrentAncestors(UploadContext upload, WorkingTree tree, Facts facts, Needs needs) {
+  /** Those of the chunk's transactions, in ascending order. */
+  private final long[] timestamps;
+
+  CurrentAncestors(
+      UploadContext upload, WorkingTree tree, Facts facts, Needs needs, long[] timestamps) {
     this.upload = upload;
     this.tree = tree;
     this.facts = facts;
     this.needs = needs;
+    this.timestamps = timestamps;
+  }
+
+  /** Returns an entry that is final through {@code timestamp} without a further round, or null. */
+  AncestorCache.@Nullable Entry findFinalEntry(NodeId node, long timestamp) {
+    AncestorCache.Entry entry = facts.ancestors.get(node);
+    return entry != null && entry.finalThrough() >= timestamp
+        ? entry
+        : upload.ancestors().findFinal(node, timestamp);
+  }
+
+  /**
+   * Returns a history whose latest position a lease or a lock keeps unchanged until the commit. It
+   * takes the lock only if the node's shard has granted no lease that suffices.
+   */
+  NodeHistory getCurrentHistory(NodeId node) {
+    if (!isMissing(node)) {
+      return tree.getHistory(node);
+    }
+    AncestorCache.Entry entry = findFinalEntry(node, timestamps[timestamps.length - 1]);
+    if (entry != null
+        && !entry.history().isEmpty()
+        && entry.history().getLatest().writer().timestamp() < timestamps[0]) {
+      return entry.history();
+    }
+    if (entry != null
+        || facts.ancestors.containsKey(node)
+        || facts.recentAncestors.containsKey(node)
+        || facts.isShardDown.test(node)) {
+      return getLockedHistory(node);
+    }
+    throw requestPath(node);
+  }
+
+  private MissingFact requestPath(NodeId node) {
+    NodeId step = node;
+    while (isMissing(step) && needs.recentAncestors.add(step)) {
+      step = predictParent(step);
+    }
+    return new MissingFact();
   }
 
   /** Returns a history whose latest position a lock keeps unchanged until the commit. */
@@ -96,9 +140,9 @@ final class CurrentAncestors {
     if (!isMissing(node)) {
       return tree.getHistory(node);
     }
-    AncestorCache.Entry parent = facts.ancestors.get(node);
-    if (parent != null && isRecent(parent)) {
-      return parent.history();
+    AncestorCache.Entry leased = findFinalEntry(node, upload.getArrivalTimestamp());
+    if (leased != null && isRecent(leased)) {
+      return leased.history();
     }
     Optional<AncestorCache.Entry> answer = facts.recentAncestors.get(node);
     if (answer != null) {
@@ -106,11 +150,7 @@ final class CurrentAncestors {
           .map(entry -> isRecent(entry) ? entry.history() : findHistoryByLock(node))
           .orElse(null);
     }
-    NodeId step = node;
-    while (isMissing(step) && needs.recentAncestors.add(step)) {
-      step = predictParent(step);
-    }
-    throw new MissingFact();
+    throw requestPath(node);
   }
 
   private @Nullable NodeHistory findHistoryByLock(NodeId node) {

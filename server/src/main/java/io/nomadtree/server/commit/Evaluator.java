@@ -75,7 +75,8 @@ final class Evaluator {
       UploadContext upload,
       List<QueuedTransaction> chunk,
       Facts facts,
-      PredecessorLoader predecessors) {
+      PredecessorLoader predecessors,
+      long[] timestamps) {
     this.upload = upload;
     this.facts = facts;
     needs = new Needs(facts, 0);
@@ -99,7 +100,14 @@ final class Evaluator {
     tree = new WorkingTree(facts, needs, nonce -> nonces.contains(nonce) && !isTaken(nonce));
 
     chain = new Chain(predecessors, upload.epochs());
-    authorizer = new Authorizer(upload, tree, chain, facts, needs);
+    authorizer =
+        new Authorizer(
+            upload,
+            tree,
+            chain,
+            facts,
+            needs,
+            new CurrentAncestors(upload, tree, facts, needs, timestamps));
     treeEffects = selectEffects();
     guards = new Guards(tree, treeEffects, chain, authorizer, upload.state().getCommutingRuns());
     resolutions = new ResolutionTracker(upload, tree, chain);

@@ -55,6 +55,12 @@ final class Facts {
   /** The ensured nodes that have never existed, and that no other attempt can create meanwhile. */
   final Set<NodeId> reservedNodes = new HashSet<>();
 
+  /** The running leases in the exclusively locked partitions. */
+  final Map<NodeId, Long> leasesByNode = new HashMap<>();
+
+  /** Any node of those partitions can be leased through this timestamp. */
+  long inheritedLease;
+
   long horizon;
 
   /** Whether {@link TreeFacts#readOptionalFacts} reads nothing. */

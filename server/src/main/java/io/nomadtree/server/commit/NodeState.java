@@ -34,6 +34,15 @@ final class NodeState extends EntryTable.Entry implements Query {
     this.partition = partition;
   }
 
+  /** Returns whether the last evaluation has added a header to those of a stored node. */
+  boolean hasChangedHeaders() {
+    return stored != null
+        && history != null
+        && !stored.isEmpty()
+        && history.headers().size() + history.forwardings().size()
+            > stored.headers().size() + stored.forwardings().size();
+  }
+
   /**
    * Keeps the first answer. Under a shared lock, a commit can create the node between two reads.
    * The fields, names and children that were read in between then lack what that commit wrote, and

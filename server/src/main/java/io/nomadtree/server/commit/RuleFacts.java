@@ -34,7 +34,7 @@ record RuleFacts(
   @Override
   public @Nullable Position findPosition(NodeId node) {
     try {
-      NodeHistory history = authorizer.getLockedHistory(node);
+      NodeHistory history = authorizer.getCurrentHistory(node);
       Header header = history.isEmpty() ? tree.getHeader(node) : history.getLatest();
       return new Position(header.parent(), header.name());
     } catch (MissingFact _) {

@@ -4,6 +4,8 @@ import com.google.protobuf.ByteString;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.server.proto.FactQuery;
 import io.nomadtree.server.proto.FactSet;
+import io.nomadtree.server.proto.PositionLease;
+import io.nomadtree.server.proto.PrepareResponse;
 import io.nomadtree.server.proto.SinceQuery;
 import io.nomadtree.server.shard.FieldFact;
 import io.nomadtree.server.shard.FieldQuery;
@@ -107,7 +109,13 @@ final class ShardRound {
   }
 
   /** Adds the shard's answers to the attempt's facts. */
-  void addAnswers(FactSet answers) {
+  void addAnswers(PrepareResponse response) {
+    facts.ancestors.putAll(AncestorCache.decodeEntries(response.getParents()));
+    facts.inheritedLease = Math.max(facts.inheritedLease, response.getInheritedLease());
+    for (PositionLease lease : response.getLeasesList()) {
+      facts.leasesByNode.merge(NodeId.of(lease.getNode()), lease.getThrough(), Math::max);
+    }
+    FactSet answers = response.getFacts();
     facts.horizon = Math.max(facts.horizon, answers.getHorizon());
     PackedReader input = new PackedReader(answers.getItems());
     for (int i = 0; i < items.size(); i++) {
@@ -115,11 +123,6 @@ final class ShardRound {
     }
     PackedHistories.decode(
         answers.getHistories(), (node, history) -> facts.getNode(node).addHistory(history));
-    PackedHistories.decode(
-        answers.getParents(),
-        (node, history) ->
-            facts.ancestors.put(
-                node, new AncestorCache.Entry(history, answers.getParentsThrough())));
     if (!answers.getFields().isEmpty()) {
       readOtherFields(new PackedReader(answers.getFields()), answers.getBatchNumber());
     }

@@ -24,6 +24,7 @@ import io.nomadtree.server.storage.Messages;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +35,7 @@ import org.jspecify.annotations.Nullable;
  * @param device null if the store has no pin for this subject
  * @param blockedShardIds those on which an attempt of this request could not get a lock, because
  *     the shard is down or a holder is in doubt. Later attempts avoid locks on their ancestors
+ * @param hasRevokedLeases whether an attempt of this request has ended with a {@link LeaseConflict}
  */
 record UploadContext(
     UploadRequest request,
@@ -46,6 +48,7 @@ record UploadContext(
     AncestorCache ancestors,
     SourceLoader sources,
     Set<Integer> blockedShardIds,
+    AtomicBoolean hasRevokedLeases,
     Epochs epochs,
     long currentTimestamp) {
 
@@ -75,6 +78,7 @@ record UploadContext(
         ancestors,
         new SourceLoader(sources, request.getKnownPast()),
         ConcurrentHashMap.newKeySet(),
+        new AtomicBoolean(),
         epochs,
         currentTimestamp);
   }

@@ -46,6 +46,9 @@ final class FactReader {
   private static final int ANSWER_BYTES_PER_QUERY_BYTE = 5;
   private static final int CHILD_BYTES = WireWriter.computeSize(NodeId.BYTE_COUNT);
 
+  /** No lock protects {@code parents}, which are in other partitions than their children. */
+  record Result(FactSet facts, Map<NodeId, NodeHistory> parents) {}
+
   private final TreeReader reader;
   private final ChangeFilter changes;
   private final FactSet.Builder facts = FactSet.newBuilder();
@@ -77,16 +80,17 @@ final class FactReader {
   }
 
   /** {@code parentRange} is the shard's, or null to answer without parents in other partitions. */
-  static FactSet.Builder read(ShardState state, FactQuery query, @Nullable KeyRange parentRange) {
+  static Result read(ShardState state, FactQuery query, @Nullable KeyRange parentRange) {
     try (TreeReader reader = state.getTree().openReader()) {
-      FactSet.Builder facts =
-          new FactReader(reader, state.getTree().getChangeFilter(), query, parentRange)
-              .readTreeFacts(query);
+      var factReader =
+          new FactReader(reader, state.getTree().getChangeFilter(), query, parentRange);
+      FactSet.Builder facts = factReader.readTreeFacts(query);
       TransactionFactReader transactions = new TransactionFactReader(state);
       for (TransactionId id : query.getTransactionsList()) {
         facts.addTransactions(transactions.readTransaction(id));
       }
-      return facts.setHorizon(state.getCounters().getHorizon());
+      return new Result(
+          facts.setHorizon(state.getCounters().getHorizon()).build(), factReader.parents);
     }
   }
 
@@ -101,7 +105,6 @@ final class FactReader {
     query.getDetailsList().forEach(this::readDetails);
     return facts
         .setItems(answers.build())
-        .setParents(PackedHistories.encode(parents))
         .setHistories(PackedHistories.encode(histories))
         .setFields(fields.build())
         .setBatchNumber(reader.getBatchNumber());

@@ -1,5 +1,6 @@
 package io.nomadtree.server.shard;
 
+import io.nomadtree.server.proto.LockMode;
 import org.jspecify.annotations.Nullable;
 
 /** One lock that an attempt requests or holds on this shard. Confined to the shard's scheduler. */
@@ -24,5 +25,10 @@ final class LockEntry {
     this.lock = lock;
     int keyHash = key.hashCode();
     hash = keyHash ^ (keyHash >>> 16);
+  }
+
+  /** Only such a lock lets its holder change the header of a node that exists. */
+  boolean isExclusivePartition() {
+    return key.isPartition() && lock.mode() == LockMode.EXCLUSIVE;
   }
 }

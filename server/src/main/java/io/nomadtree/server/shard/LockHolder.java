@@ -28,6 +28,7 @@ final class LockHolder {
   /** The last round whose locks are known to be durable. */
   int confirmedRound;
 
+  boolean hasExclusivePartition;
   boolean isFinishing;
   boolean isResolving;
 

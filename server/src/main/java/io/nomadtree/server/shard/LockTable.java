@@ -32,6 +32,8 @@ final class LockTable {
   /** An undecided holder older than this is presumed to be waiting for a failed coordinator. */
   private static final long IN_DOUBT_MILLIS = 1000;
 
+  private static final int RELEASE_SLOT_COUNT = 64;
+
   private static final class Waiter {
     final AttemptKey attempt;
     final List<LockEntry> locks;
@@ -55,6 +57,11 @@ final class LockTable {
 
   private final LockIndex index = new LockIndex();
   private final List<Waiter> waiters = new ArrayList<>();
+
+  /** By a hash of the partition: the count after the last release of an exclusive lock on it. */
+  private final long[] releaseCountsBySlot = new long[RELEASE_SLOT_COUNT];
+
+  private long exclusiveReleaseCount;
 
   LockTable(Leadership leadership) {
     this.leadership = leadership;
@@ -93,6 +100,7 @@ final class LockTable {
     boolean isFirstGrant = holder.locks.isEmpty();
     for (LockEntry entry : locks) {
       LockEntry own = isFirstGrant ? null : findEntry(entry, holder);
+      holder.hasExclusivePartition |= entry.isExclusivePartition();
       if (own != null) {
         own.lock = own.lock.widen(entry.lock, entry.key.isPartition());
       } else {
@@ -111,10 +119,32 @@ final class LockTable {
     }
     for (LockEntry entry : holder.locks) {
       index.remove(entry);
+      if (holder.hasExclusivePartition && entry.isExclusivePartition()) {
+        releaseCountsBySlot[getReleaseSlot(entry.key.node())] = ++exclusiveReleaseCount;
+      }
     }
 
     holder.waitingReads.values().forEach(read -> read.complete(null));
     serveWaiters();
+  }
+
+  long getExclusiveReleaseCount() {
+    return exclusiveReleaseCount;
+  }
+
+  /** Returns false if no header of the node's partition has changed since {@code releaseCount}. */
+  boolean canHaveChanged(NodeId node, long releaseCount) {
+    return releaseCountsBySlot[getReleaseSlot(node)] > releaseCount;
+  }
+
+  private static int getReleaseSlot(NodeId node) {
+    return Math.floorMod(Long.hashCode(node.placementKey()), RELEASE_SLOT_COUNT);
+  }
+
+  /** Returns the attempt that holds the partition of {@code node} exclusively, or null. */
+  @Nullable LockHolder findExclusiveHolder(NodeId node) {
+    LockEntry entry = index.findFirstSharer(new LockEntry(LockKey.ofPartition(node), Lock.READ));
+    return entry != null && entry.isExclusivePartition() ? entry.holder : null;
   }
 
   private @Nullable LockEntry findEntry(LockEntry request, LockHolder holder) {

@@ -1,7 +1,6 @@
 package io.nomadtree.server.shard;
 
 import io.nomadtree.server.proto.AttemptKey;
-import io.nomadtree.server.proto.FactSet;
 import io.nomadtree.server.proto.Finish;
 import io.nomadtree.server.proto.PrepareRequest;
 import io.nomadtree.server.proto.PrepareResponse;
@@ -27,12 +26,14 @@ public final class Participant {
   private final Leadership leadership;
   private final ShardRouter router;
   private final LockTable lockTable;
+  private final PositionLeases leases;
   private boolean isResolveScheduled;
 
   public Participant(Leadership leadership, ShardRouter router) {
     this.leadership = leadership;
     this.router = router;
     lockTable = new LockTable(leadership);
+    leases = new PositionLeases(leadership, lockTable);
     for (List<PreparedRound> rounds : leadership.getState().getPreparedAttempts()) {
       for (PreparedRound round : rounds) {
         LockHolder holder =
@@ -52,6 +53,10 @@ public final class Participant {
   /** Returns whether no attempt holds a lock. */
   public boolean isIdle() {
     return lockTable.getHolders().isEmpty() && leadership.getState().getPreparedAttemptCount() == 0;
+  }
+
+  PositionLeases getLeases() {
+    return leases;
   }
 
   LockTable getLockTable() {
@@ -102,44 +107,42 @@ public final class Participant {
       logged = leadership.append(ShardEntry.newBuilder().setPrepare(round));
       scheduleResolve();
     }
-    long minimumThrough = request.getQuery().getParentsThrough();
-    long finalThrough = minimumThrough == 0 ? -1 : getFinalTimestamp();
-    KeyRange parentRange = finalThrough >= minimumThrough ? leadership.getRange() : null;
-    CompletableFuture<FactSet> facts =
+    boolean needsParents = request.getQuery().getNeedsParents();
+    if (needsParents) {
+      logged = CompletableFuture.allOf(logged, leases.coverShortLease());
+    }
+    long releaseCount = lockTable.getExclusiveReleaseCount();
+    KeyRange parentRange = needsParents ? leadership.getRange() : null;
+    CompletableFuture<FactReader.Result> facts =
         CompletableFuture.supplyAsync(
-            () ->
-                FactReader.read(leadership.getState(), request.getQuery(), parentRange)
-                    .setParentsThrough(Math.max(0, finalThrough))
-                    .build(),
+            () -> FactReader.read(leadership.getState(), request.getQuery(), parentRange),
             leadership.getEnvironment().getCommitPool());
     Futures.onComplete(
-        facts.thenCombine(logged, (factSet, _) -> factSet),
+        facts.thenCombine(logged, (read, _) -> read),
         leadership.getExecutor(),
-        factSet -> {
+        read -> {
           holder.confirmedRound = Math.max(holder.confirmedRound, request.getRound());
-          // Issued after the read, so that it exceeds every commit that the facts name.
-          result.complete(
-              PrepareResponse.newBuilder()
-                  .setOutcome(PrepareResponse.Outcome.PREPARED)
-                  .setToken(holder.token)
-                  .setProposal(leadership.issueTimestamp())
-                  .setFacts(factSet)
-                  .build());
+          result.complete(createResponse(holder, read, releaseCount));
         },
         result::completeExceptionally);
   }
 
-  /**
-   * Returns a timestamp at or below which nothing can commit on this shard any more, so that {@link
-   * ReadGate} would admit any read at it without waiting. It needs a holder, whose token all later
-   * ones exceed.
-   */
-  private long getFinalTimestamp() {
-    long timestamp = leadership.getState().getCounters().getCeiling();
-    for (LockHolder holder : lockTable.getHolders()) {
-      timestamp = Math.min(timestamp, holder.token - 1);
+  private PrepareResponse createResponse(
+      LockHolder holder, FactReader.Result read, long releaseCount) {
+    PrepareResponse.Builder response =
+        PrepareResponse.newBuilder()
+            .setOutcome(PrepareResponse.Outcome.PREPARED)
+            .setToken(holder.token)
+            .setFacts(read.facts());
+    if (!read.parents().isEmpty()) {
+      response.setParents(
+          leases
+              .grantLeases(read.parents(), releaseCount, /* allowsLongLeases= */ false)
+              .setHistories(PackedHistories.encode(read.parents())));
     }
-    return timestamp;
+    leases.addRunningLeases(holder, response);
+    // It exceeds every commit that the facts name, and every lease that has ended.
+    return response.setProposal(leadership.issueTimestamp()).build();
   }
 
   /** Applies or aborts an attempt of another shard, and completes once that is durable. */

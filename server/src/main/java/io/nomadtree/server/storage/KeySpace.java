@@ -66,7 +66,8 @@ public enum KeySpace {
   INDEX_STATE(81, KEPT, DERIVED, NO_VALUES),
   /** {@code IndexMaintainer} deletes those of the other half of a split. */
   INDEX_ENTRIES(82, KEPT, DERIVED, REDACTED),
-  INDEX_PENDING(83, KEPT, OMITTED, NO_VALUES);
+  INDEX_PENDING(83, KEPT, OMITTED, NO_VALUES),
+  POSITION_LEASES(90, KEPT, OMITTED, NO_VALUES);
 
   /** How each half of a split, which begins as a full copy, deletes the other half's keys. */
   public enum Split {

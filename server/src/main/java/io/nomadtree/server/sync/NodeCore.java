@@ -113,7 +113,7 @@ public final class NodeCore implements NodeService {
             router,
             time,
             services.clock(),
-            new AncestorCache(router),
+            new AncestorCache(router, time),
             new SourceCache(router),
             listeners,
             new EvaluationMemory(settings.evaluationBytes()),

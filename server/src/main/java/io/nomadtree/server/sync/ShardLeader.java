@@ -39,6 +39,7 @@ import io.nomadtree.server.rules.SourceCache;
 import io.nomadtree.server.runtime.MemoryAccount;
 import io.nomadtree.server.runtime.MemoryBudget;
 import io.nomadtree.server.shard.Leadership;
+import io.nomadtree.server.shard.LeaseService;
 import io.nomadtree.server.shard.Participant;
 import io.nomadtree.server.shard.ReadGate;
 import io.nomadtree.server.shard.StoredOverride;
@@ -80,6 +81,7 @@ final class ShardLeader {
   private final boolean hasUnfinishedOverride;
   private final Participant participant;
   private final Coordinator coordinator;
+  private final LeaseService leases;
   private final ScanService scans;
   private final DeviceRegistry devices;
   private final Pruner pruner;
@@ -108,6 +110,7 @@ final class ShardLeader {
             shared.listeners,
             shared.evaluationMemory);
     ReadGate gate = new ReadGate(leadership, participant, router);
+    leases = new LeaseService(leadership, participant, gate);
     scans = new ScanService(leadership, gate, shared.stepCache);
     devices = new DeviceRegistry(leadership, gate, coordinator, shared.retention);
     pruner = new Pruner(leadership);
@@ -332,6 +335,10 @@ final class ShardLeader {
       case READ_PAGE ->
           CompletableFuture.completedFuture(
               response.setPage(scans.findPage(request.getReadPage())).build());
+      case LEASE ->
+          leases
+              .handleRequest(request.getLease())
+              .thenApply(leased -> response.setLease(leased).build());
       case HEADERS ->
           scans
               .readHeaders(request.getHeaders())
