@@ -15,6 +15,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The metrics of the shared cluster follow what its devices do. */
 class MetricsTest extends ClusterTestBase {
@@ -44,13 +46,14 @@ class MetricsTest extends ClusterTestBase {
     assertThat(after).containsEntry("nomadtree_shard_leader{shard=\"1\"}", 1.0);
   }
 
-  @Test
-  void exportsEveryMetricOfTheAlertRules() throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {"alerts.yml", "grafana-dashboard.json"})
+  void exportsEveryMetricThatADeploymentFileUses(String fileName) throws Exception {
     String exposition = requestMetrics(1, issueToken("metrics")).body();
     // A timestamp has no series before its first event.
     assertThat(
             Pattern.compile("\\b(nomadtree|jvm)_\\w+")
-                .matcher(Files.readString(Path.of("../deploy/alerts.yml")))
+                .matcher(Files.readString(Path.of("../deploy", fileName)))
                 .results()
                 .map(match -> match.group())
                 .filter(name -> !name.endsWith("_timestamp_seconds")))
