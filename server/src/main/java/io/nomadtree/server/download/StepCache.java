@@ -1,9 +1,11 @@
 package io.nomadtree.server.download;
 
+import com.google.protobuf.ByteString;
 import io.nomadtree.core.Hashes;
 import io.nomadtree.core.Scope;
 import io.nomadtree.server.proto.Anchor;
 import io.nomadtree.server.runtime.LruCache;
+import io.nomadtree.server.tree.LinkTable;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -46,6 +48,10 @@ public final class StepCache {
   /** The tasks that a delta yields for each watermark from {@code from} up to its first change. */
   record DeltaPlan(long from, long firstChange, List<ScanTask> nextTasks) {}
 
+  /** Identifies a page of a partition's links. */
+  record LinkKey(long leadershipId, long placementKey, ByteString position, int limit) {}
+
+  private static final int BYTES_PER_LINK_TABLE = 200;
   private static final int MAX_PLANS_PER_KEY = 64;
   private static final int BYTES_PER_TASK = 128;
   private static final int BYTES_PER_NAMED_CHILD = 160;
@@ -58,15 +64,17 @@ public final class StepCache {
   private final LruCache<Key, WalkPage> walkPages;
   private final LruCache<Key, List<FieldPage>> fieldPages;
   private final LruCache<Key, List<DeltaPlan>> deltaPlans;
+  private final LruCache<LinkKey, LinkTable> linkTables;
   private final Map<Key, Object> computationLocks = new ConcurrentHashMap<>();
   private final AtomicLong leadershipCount = new AtomicLong();
   private final AtomicLongArray recentFingerprints = new AtomicLongArray(1 << FINGERPRINT_BITS);
 
   public StepCache(long maxBytes, PageCache pages) {
     this.pages = pages;
-    entries = new LruCache<>(maxBytes / 2);
-    walkPages = new LruCache<>(maxBytes / 4);
-    fieldPages = new LruCache<>(maxBytes / 16 * 3);
+    entries = new LruCache<>(maxBytes / 16 * 6);
+    walkPages = new LruCache<>(maxBytes / 16 * 3);
+    fieldPages = new LruCache<>(maxBytes / 16 * 2);
+    linkTables = new LruCache<>(maxBytes / 16 * 4);
     deltaPlans = new LruCache<>(maxBytes / 16);
   }
 
@@ -76,7 +84,7 @@ public final class StepCache {
   }
 
   public void clear() {
-    List.of(entries, walkPages, fieldPages, deltaPlans).forEach(LruCache::clear);
+    List.of(entries, walkPages, fieldPages, deltaPlans, linkTables).forEach(LruCache::clear);
   }
 
   /** The scopes of an entry's next tasks are parts of those in its key. */
@@ -155,6 +163,14 @@ public final class StepCache {
     }
     long taskCount = retained.stream().mapToLong(plan -> 1 + plan.nextTasks.size()).sum();
     deltaPlans.put(key, retained, estimateHeapBytes(key) + BYTES_PER_TASK * taskCount);
+  }
+
+  @Nullable LinkTable findLinks(LinkKey key) {
+    return linkTables.get(key);
+  }
+
+  void putLinks(LinkKey key, LinkTable table) {
+    linkTables.put(key, table, (long) BYTES_PER_LINK_TABLE + table.getByteCount());
   }
 
   /** Runs {@code computation} once no other thread runs one for {@code key}. */

@@ -266,7 +266,9 @@ final class StepRunner {
       case STRUCTURE -> createChangeScanner(task, output).readStructure();
       case INSERTS -> createChangeScanner(task, output).readInserts();
       case FIELDS -> throw new IllegalArgumentException("a FIELDS task needs a cache key");
-      case LINKS -> delta.readLinks(task);
+      case LINKS ->
+          new LinkScanner(reader, from, request.getTo(), output)
+              .readLinks(task, cache, leadershipId, findLastChangeBound(task));
       case HEADER_CHECK -> delta.checkHeader(task.node());
       case EDGE_CHECK -> delta.checkEdge(task);
       case CHECKED_DELTA -> {

@@ -1,7 +1,6 @@
 package io.nomadtree.server.tree;
 
 import io.nomadtree.core.NodeId;
-import io.nomadtree.server.proto.StoredLink;
 import io.nomadtree.server.storage.KeyBuilder;
 import io.nomadtree.server.storage.RangeCursor;
 import java.nio.ByteBuffer;
@@ -24,14 +23,6 @@ public final class EdgeReader {
 
   private static final int FIRST_BATCH_SIZE = 16;
   private static final int MAX_BATCH_SIZE = 256;
-
-  /**
-   * An edge to a child in another partition, at two timestamps.
-   *
-   * @param before null if the child had no parent in this partition
-   * @param after likewise
-   */
-  public record Link(NodeId child, @Nullable StoredLink before, @Nullable StoredLink after) {}
 
   private final PartitionReader reader;
 
@@ -209,43 +200,15 @@ public final class EdgeReader {
   }
 
   /** Returns up to {@code limit} links of a partition, for the children after {@code position}. */
-  public List<Link> listLinks(long placementKey, long from, long to, byte[] position, int limit) {
+  public LinkTable readLinks(long placementKey, long from, long to, byte[] position, int limit) {
     byte[] prefix = TreeKeys.createLinkPrefix().addLong(placementKey).build();
-    List<Link> links = new ArrayList<>();
-    RangeCursor cursor = reader.getStoreCursor();
-    cursor.seek(
-        position.length == 0
-            ? prefix
-            : TreeKeys.getEndOfVersions(new KeyBuilder(prefix).addBytes(position).build()));
-    while (cursor.isWithin(prefix) && links.size() < limit) {
-      byte[] linkPrefix = TreeKeys.removeVersion(cursor.getKey());
-      boolean isUnchanged = TreeKeys.getTimestamp(cursor.getKey()) <= from;
-      StoredLink after = readLink(cursor, linkPrefix, to);
-      StoredLink before = isUnchanged ? after : readLink(cursor, linkPrefix, from);
-      cursor.advanceTo(TreeKeys.getEndOfVersions(linkPrefix));
-      if (before != null || after != null) {
-        links.add(
-            new Link(
-                NodeId.read(ByteBuffer.wrap(linkPrefix).position(prefix.length)), before, after));
-      }
-    }
-    return links;
+    return LinkTable.read(reader.getStoreCursor(), prefix, position, from, to, limit);
   }
 
   /** Returns the link from a partition to one child. */
-  public Link getLink(long placementKey, NodeId child, long from, long to) {
+  public LinkTable readLink(long placementKey, NodeId child, long from, long to) {
     byte[] prefix =
         TreeKeys.createLinkPrefix().addLong(placementKey).addBytes(child.toByteArray()).build();
-    RangeCursor cursor = reader.getStoreCursor();
-    cursor.seek(prefix);
-    StoredLink after = readLink(cursor, prefix, to);
-    return new Link(child, readLink(cursor, prefix, from), after);
-  }
-
-  private static @Nullable StoredLink readLink(
-      RangeCursor cursor, byte[] linkPrefix, long timestamp) {
-    cursor.advanceTo(TreeKeys.getVersionBound(linkPrefix, timestamp));
-    StoredLink link = cursor.isWithin(linkPrefix) ? cursor.parseValue(StoredLink.parser()) : null;
-    return link == null || link.getParent().isEmpty() ? null : link;
+    return LinkTable.read(reader.getStoreCursor(), prefix, START, from, to, 1);
   }
 }

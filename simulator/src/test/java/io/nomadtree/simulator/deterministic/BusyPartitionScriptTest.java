@@ -87,6 +87,23 @@ class BusyPartitionScriptTest extends ScriptedTestBase {
   }
 
   @Test
+  void readsUnchangedLinksOnceForDevicesWithDifferentWatermarks() {
+    insertLinkedOrders(200);
+    SimulatedDevice early = addReader(createSubscription(""));
+    commit(office, tx -> tx.insert(orders, "added", Map.of(), Placement.SPREAD));
+    SimulatedDevice second = addReader(createSubscription(""));
+    SimulatedDevice third = addReader(createSubscription(""));
+    sync(early);
+    simulation.runFor(1000);
+
+    long initialStepCount = countCursorSteps();
+    sync(second);
+    sync(third);
+
+    assertThat(countCursorSteps() - initialStepCount).isLessThan(100);
+  }
+
+  @Test
   void omitsNodeThatOneCommitInsertsAndMovesOutOfScope() {
     SimulatedDevice device = addReader(createSubscription("/notes/a"));
     placeOrders(ORDER_COUNT);
