@@ -15,7 +15,7 @@ import io.nomadtree.protocol.Verdict;
 import io.nomadtree.server.node.NodeTuning;
 import io.nomadtree.server.shard.ShardKeys;
 import io.nomadtree.server.storage.FileStorageEngine;
-import io.nomadtree.server.tree.TreeKeys;
+import io.nomadtree.server.storage.KeySpace;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -240,7 +240,9 @@ final class RetentionTest extends FaultTestBase {
               .findAny()
               .orElseThrow();
       try (var cursor = engine.openStore(name).openCursor()) {
-        for (int prefix : TreeKeys.listPartitionPrefixes()) {
+        for (KeySpace space :
+            List.of(KeySpace.RECORDS, KeySpace.LINKS, KeySpace.HEADS, KeySpace.SEGMENTS)) {
+          int prefix = space.getPrefixByte();
           for (cursor.seek(new byte[] {(byte) prefix});
               cursor.getKey() != null && cursor.getKey()[0] == prefix;
               cursor.next()) {

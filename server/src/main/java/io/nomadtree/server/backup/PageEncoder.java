@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class PageEncoder {
   private final ShardState state;
-  private final ShardWrites.Builder writes = ShardWrites.newBuilder().setIsReplayed(true);
+  private final ShardWrites.Builder writes = ShardWrites.newBuilder();
 
   /** The last write of each key. Null stands for a delete. */
   private final Map<ByteString, @Nullable ByteString> valuesByKey = new LinkedHashMap<>();

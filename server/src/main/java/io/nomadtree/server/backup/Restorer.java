@@ -41,7 +41,6 @@ final class Restorer {
   private final Leadership leadership;
   private final ShardState state;
   private final boolean isRestoreTarget;
-  private final LogGrowth logGrowth = new LogGrowth();
 
   /** The last change of the epoch state that this leader appended. The next action follows it. */
   private CompletableFuture<Void> lastChange = CompletableFuture.completedFuture(null);
@@ -185,16 +184,10 @@ final class Restorer {
   }
 
   private CompletableFuture<Void> appendLogPage(ShardWrites writes, long number) {
-    ShardWrites indexes = logGrowth.addWrites(writes, state.getTree().getMaxLogBytes());
-    CompletableFuture<Void> appended =
-        leadership.append(
-            ShardEntry.newBuilder()
-                .setWrites(writes)
-                .setEpochState(getEpochState().toBuilder().setLastLogPage(number)));
-    // An index derives from the store, so it needs an entry after that of the records.
-    return indexes.getLogUpdatesCount() == 0
-        ? appended
-        : leadership.append(ShardEntry.newBuilder().setWrites(indexes));
+    return leadership.append(
+        ShardEntry.newBuilder()
+            .setWrites(writes)
+            .setEpochState(getEpochState().toBuilder().setLastLogPage(number)));
   }
 
   private CompletableFuture<Void> appendPage(ByteString entry) {

@@ -1,11 +1,11 @@
 package io.nomadtree.server.migration;
 
 import com.google.protobuf.ByteString;
-import io.nomadtree.core.NodeId;
 import io.nomadtree.server.proto.ShardEntry;
 import io.nomadtree.server.shard.Leadership;
 import io.nomadtree.server.shard.ShardKeys;
 import io.nomadtree.server.shard.ShardState;
+import io.nomadtree.server.tree.LegacyConverter;
 
 /**
  * Decides on the root's shard whether the cluster can hold transactions of {@code /v1/transact}
@@ -13,13 +13,14 @@ import io.nomadtree.server.shard.ShardState;
  *
  * <p>The first commit of a cluster writes the root's partition, and the releases before 0.2.0
  * indexed each partition that they wrote. So a root partition without an index proves that they
- * never committed. The partition gets one when it grows, so the proof is stored as a marker.
+ * never committed. The proof is stored as a marker, because the releases 0.2.0 and 0.3.0 also
+ * indexed it when it grew.
  */
 public final class LegacyTransactionIds {
   private LegacyTransactionIds() {}
 
   public static boolean mayExist(ShardState state) {
-    return !hasMarker(state) && state.getTree().isIndexed(NodeId.ROOT.placementKey());
+    return !hasMarker(state) && LegacyConverter.wasRootIndexed(state.getStore());
   }
 
   /** Call it on the shard's scheduler, unless the shard awaits a restore. */

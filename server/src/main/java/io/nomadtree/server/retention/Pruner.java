@@ -31,10 +31,10 @@ public final class Pruner {
   private long prunedHorizon;
   private boolean isRunning;
 
-  public Pruner(Leadership leadership) {
+  public Pruner(Leadership leadership, PartitionMaintainer maintainer) {
     this.leadership = leadership;
     state = leadership.getState();
-    treePruner = new TreePruner(leadership);
+    treePruner = new TreePruner(leadership, maintainer);
   }
 
   /** Completes once the horizon is durable. Pruning continues in the background. */

@@ -7,7 +7,6 @@ import io.nomadtree.server.proto.PreparedRound;
 import io.nomadtree.server.proto.TokenEnding;
 import io.nomadtree.server.storage.KeyBuilder;
 import io.nomadtree.server.storage.KeySpace;
-import io.nomadtree.server.tree.TreeKeys;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 
@@ -87,12 +86,11 @@ public final class ShardKeys {
   }
 
   /**
-   * Returns whether {@code key} is that of a transaction, a block or a checkpoint, which are often
-   * absent when they are read. Stores keep hashes of these keys, so a change of the rule is a
-   * change of the format.
+   * Returns whether {@code key} is that of a transaction, which is usually absent when it is read.
+   * Stores keep hashes of these keys, so a wider rule is a change of the format.
    */
   public static boolean isIdKey(byte[] key) {
-    return isTransactionKey(key) || TreeKeys.isBlockKey(key) || TreeKeys.isCheckpointKey(key);
+    return isTransactionKey(key);
   }
 
   static boolean isTransactionKey(byte[] key) {

@@ -226,13 +226,16 @@ public final class ShardState {
     for (DeletedRange range : writes.getDeletedRangesList()) {
       store.deleteRange(range.getFirstKey().toByteArray(), range.getEndKey().toByteArray());
     }
+    if (writes.hasLayoutState()) {
+      batch.put(KeySpace.LAYOUT.getPrefix(), writes.getLayoutState().toByteString());
+      tree = tree.reopen(counters.getClock(), writes.getLayoutState());
+    }
     tree.apply(writes, batch);
     indexWriter.applyRecords(writes, batch);
     int firstIndex = batch.size();
     for (int i = 0; i < writes.getPutKeysCount(); i++) {
       byte[] key = writes.getPutKeys(i).toByteArray();
-      batch.put(key, writes.getPutValues(i));
-      tree.recordPut(key, batch);
+      tree.applyPut(key, writes.getPutValues(i), batch);
       tokenEndings.recordPut(key);
       indexWriter.recordPut(key, writes.getPutValues(i));
       if (KeySpace.RULES.contains(key)) {

@@ -156,6 +156,7 @@ final class BufferedStore implements KeyValueStore {
         budget.startFlush(this);
       }
     }
+    batch.runCallbacks();
     if (hasGrown) {
       budget.enforce();
     }

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * and 37 were used by earlier releases, and 255 belongs to the store itself.
  */
 public enum KeySpace {
+  /** The count of write batches. Also the index keys of earlier releases, until their migration. */
   NODES(1, BY_RANGE, COPIED, REDACTED),
   RECORDS(2, BY_RANGE, COPIED, REDACTED),
   LINKS(3, BY_RANGE, COPIED, REDACTED),
@@ -37,10 +38,16 @@ public enum KeySpace {
   RETENTION_SAMPLES(12, KEPT, OMITTED, NO_VALUES),
   PRUNED_CHUNK(13, KEPT, OMITTED, NO_VALUES),
   TOKEN_ENDINGS(14, KEPT, COPIED, NO_VALUES),
+  /** Only until the migration, like the next one. */
   CHECKPOINTS(16, BY_RANGE, OMITTED, REDERIVED),
   PACKS(17, BY_RANGE, COPIED, REDACTED),
-  INDEX_MARKERS(18, BY_RANGE, DERIVED, NO_VALUES),
+  /** After the migration, only that of the root's partition can remain. */
+  INDEX_MARKERS(18, BY_RANGE, COPIED, NO_VALUES),
   RULES(20, KEPT, COPIED, NO_VALUES),
+  HEADS(21, BY_RANGE, DERIVED, REDERIVED),
+  SEGMENTS(22, BY_RANGE, DERIVED, REDERIVED),
+  DIRTY_MARKERS(23, BY_RANGE, DERIVED, NO_VALUES),
+  LAYOUT(24, KEPT, DERIVED, NO_VALUES),
   EPOCH(30, KEPT, DERIVED, NO_VALUES),
   SPLIT(32, KEPT, OMITTED, NO_VALUES),
   TRIMMED_SPLIT(33, KEPT, OMITTED, NO_VALUES),

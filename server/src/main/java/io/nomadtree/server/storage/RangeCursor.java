@@ -35,6 +35,11 @@ public final class RangeCursor implements AutoCloseable {
     this.scopeBytes = scopeBytes;
   }
 
+  /** Wraps a cursor that sees all of its keys. */
+  public static RangeCursor of(KeyValueStore.Cursor cursor) {
+    return new RangeCursor(cursor, 0);
+  }
+
   /**
    * Opens a cursor with cheaper seeks, for targets and prefixes of at least {@link
    * KeyValueStore#PREFIX_BYTES} bytes. It ends where those bytes differ from its last target's.

@@ -60,6 +60,10 @@ public final class SortedEntries {
     return Collections.unmodifiableList(Arrays.asList(entries));
   }
 
+  public long getByteCount() {
+    return byteCount;
+  }
+
   public long estimateHeapBytes() {
     return byteCount + (long) HEAP_BYTES_PER_ENTRY * entries.length;
   }

@@ -13,6 +13,7 @@ public final class WriteBatch {
   private final List<@Nullable ByteString> values = new ArrayList<>();
 
   private final BitSet newKeys = new BitSet();
+  private final List<Runnable> callbacks = new ArrayList<>(0);
 
   /** The caller must not modify the arrays afterwards. */
   public void put(byte[] key, byte[] value) {
@@ -38,7 +39,18 @@ public final class WriteBatch {
     values.add(null);
   }
 
+  /** The store runs {@code callback}, on the writing thread, once readers can see the batch. */
+  public void onWritten(Runnable callback) {
+    callbacks.add(callback);
+  }
+
+  /** For the store. The callbacks run in the order of their addition. */
+  public void runCallbacks() {
+    callbacks.forEach(Runnable::run);
+  }
+
   public void addAll(WriteBatch other) {
+    callbacks.addAll(other.callbacks);
     other.newKeys.stream().forEach(index -> newKeys.set(keys.size() + index));
     keys.addAll(other.keys);
     values.addAll(other.values);

@@ -21,15 +21,16 @@ import io.nomadtree.server.download.ScanService;
 import io.nomadtree.server.download.StepCache;
 import io.nomadtree.server.index.IndexService;
 import io.nomadtree.server.inspection.InspectionService;
+import io.nomadtree.server.migration.LayoutMigration;
 import io.nomadtree.server.migration.LegacyTransactionIds;
 import io.nomadtree.server.migration.RetryLinkMigration;
 import io.nomadtree.server.proto.FindDetail;
 import io.nomadtree.server.proto.ShardRequest;
 import io.nomadtree.server.proto.ShardResponse;
 import io.nomadtree.server.retention.DeviceRegistry;
+import io.nomadtree.server.retention.HeadPreloader;
 import io.nomadtree.server.retention.HorizonPlanner;
-import io.nomadtree.server.retention.LogMaintainer;
-import io.nomadtree.server.retention.LogPreloader;
+import io.nomadtree.server.retention.PartitionMaintainer;
 import io.nomadtree.server.retention.Pruner;
 import io.nomadtree.server.retention.RetentionPolicy;
 import io.nomadtree.server.retry.RetryService;
@@ -85,7 +86,8 @@ final class ShardLeader {
   private final ScanService scans;
   private final DeviceRegistry devices;
   private final Pruner pruner;
-  private final LogMaintainer logMaintainer;
+  private final LayoutMigration layoutMigration;
+  private final PartitionMaintainer maintainer;
   private final InspectionService inspection;
   private final BackupService backups;
   private final ShardArchiver archiver;
@@ -97,6 +99,7 @@ final class ShardLeader {
 
   ShardLeader(Leadership leadership, Shared shared) {
     this.leadership = leadership;
+    layoutMigration = new LayoutMigration(leadership);
     readMemory = shared.readMemory;
     ShardRouter router = shared.router;
     participant = new Participant(leadership, router);
@@ -113,8 +116,8 @@ final class ShardLeader {
     leases = new LeaseService(leadership, participant, gate);
     scans = new ScanService(leadership, gate, shared.stepCache);
     devices = new DeviceRegistry(leadership, gate, coordinator, shared.retention);
-    pruner = new Pruner(leadership);
-    logMaintainer = new LogMaintainer(leadership, gate);
+    maintainer = new PartitionMaintainer(leadership, gate);
+    pruner = new Pruner(leadership, maintainer);
     hasUnfinishedOverride =
         StoredOverride.isUnfinished(leadership.getState().getStore(), leadership.getTerm());
     StoredOverride.logDetachedSubtrees(leadership);
@@ -136,7 +139,7 @@ final class ShardLeader {
     indexes = new IndexService(leadership, gate, router, backups::awaitsRestore);
     meter = new ShardMeter(leadership);
     if (!backups.awaitsRestore()) {
-      new LogPreloader(leadership).start();
+      new HeadPreloader(leadership).start();
     }
     splitter = new Splitter(leadership, router, coordinator, participant, this::handle);
     retryLinks.start();
@@ -162,7 +165,7 @@ final class ShardLeader {
     leadership.close();
     coordinator.close();
     archiver.close();
-    logMaintainer.close();
+    maintainer.close();
   }
 
   /** The future can complete on any thread, and need not complete once the term has ended. */
@@ -217,8 +220,9 @@ final class ShardLeader {
   void followMap() {
     leadership.execute(
         () -> {
-          // A read of the tree during a restore would cache a partition that is half loaded.
-          if (!backups.awaitsRestore() && !hasUnfinishedOverride) {
+          if (!layoutMigration.startIfNeeded()
+              && !backups.awaitsRestore()
+              && !hasUnfinishedOverride) {
             meter.update();
             splitter.followMap();
           }
@@ -289,6 +293,10 @@ final class ShardLeader {
         && !request.getInspection().hasTokenEndings()) {
       return CompletableFuture.failedFuture(
           Futures.createUnavailable("the cluster serves once its restore has finished"));
+    }
+    if (layoutMigration.startIfNeeded()) {
+      return CompletableFuture.failedFuture(
+          Futures.createUnavailable("the shard converts the data of an earlier release"));
     }
     if (hasUnfinishedOverride) {
       return CompletableFuture.failedFuture(

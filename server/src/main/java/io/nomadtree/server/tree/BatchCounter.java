@@ -5,63 +5,70 @@ import io.nomadtree.server.storage.KeyValueStore;
 import io.nomadtree.server.storage.StorageException;
 import io.nomadtree.server.storage.WriteBatch;
 import java.nio.ByteBuffer;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 
 /**
- * Counts the write batches of a tree, equally on every replica. The store holds the count, so a
- * reader can tell when a batch has reached it. One thread starts batches; any thread reads.
+ * Counts the write batches of a tree, equally on every replica. A batch is <em>applied</em> once
+ * the store and then the cached partitions have it. One thread starts batches; any thread reads.
  */
 final class BatchCounter {
   private static final long POLL_NANOS = 20_000;
   private static final int MAX_POLL_COUNT = 500_000;
 
-  private final KeyValueStore store;
-  private final AtomicLong writtenNumber;
   private volatile long startedNumber;
+  private volatile long appliedNumber;
+  private long lastRewriteNumber;
 
   BatchCounter(KeyValueStore store) {
-    this.store = store;
-    startedNumber = readStoredNumber();
-    writtenNumber = new AtomicLong(startedNumber);
+    byte[] stored = store.get(TreeKeys.createBatchNumberKey());
+    if (stored != null) {
+      startedNumber = BigEndian.getLong(stored, 0);
+      appliedNumber = startedNumber;
+      lastRewriteNumber = stored.length > Long.BYTES ? BigEndian.getLong(stored, Long.BYTES) : 0;
+    }
   }
 
-  /** Makes {@code batch} the next one, and returns its number. The previous one is written. */
+  /** Makes {@code batch} the next one, and returns its number. {@link #finishBatch} follows. */
   long startBatch(WriteBatch batch) {
     long number = startedNumber + 1;
-    writtenNumber.set(number - 1);
     startedNumber = number;
     batch.put(
-        TreeKeys.createBatchNumberKey(), ByteBuffer.allocate(Long.BYTES).putLong(number).array());
+        TreeKeys.createBatchNumberKey(),
+        ByteBuffer.allocate(2 * Long.BYTES).putLong(number).putLong(lastRewriteNumber).array());
     return number;
+  }
+
+  /** As {@link #startBatch}, for a batch that voids whatever was derived before it. */
+  long startRewrite(WriteBatch batch) {
+    lastRewriteNumber = startedNumber + 1;
+    return startBatch(batch);
+  }
+
+  void finishBatch(long number) {
+    appliedNumber = number;
   }
 
   long getStartedNumber() {
     return startedNumber;
   }
 
-  /** Returns the last batch that is in the store. */
-  long getWrittenNumber() {
-    long known = writtenNumber.get();
-    return known >= startedNumber
-        ? known
-        : writtenNumber.accumulateAndGet(readStoredNumber(), Math::max);
+  long getAppliedNumber() {
+    return appliedNumber;
   }
 
-  /** Waits for a batch that has started, and returns the last batch that is in the store. */
-  long awaitWrite(long number) {
-    for (int i = 0; i < MAX_POLL_COUNT; i++) {
-      long written = getWrittenNumber();
-      if (written >= number) {
-        return written;
+  /** For the thread that starts batches. */
+  long getLastRewriteNumber() {
+    return lastRewriteNumber;
+  }
+
+  /** Waits until the cached partitions have each batch that the store had before this call. */
+  void awaitStartedBatch() {
+    long number = startedNumber;
+    for (int i = 0; appliedNumber < number; i++) {
+      if (i == MAX_POLL_COUNT) {
+        throw new StorageException("The tree's write batch " + number + " was not written", null);
       }
       LockSupport.parkNanos(POLL_NANOS);
     }
-    throw new StorageException("The tree's write batch " + number + " was not written", null);
-  }
-
-  private long readStoredNumber() {
-    byte[] stored = store.get(TreeKeys.createBatchNumberKey());
-    return stored == null ? 0 : BigEndian.getLong(stored, 0);
   }
 }

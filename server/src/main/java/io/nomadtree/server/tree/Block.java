@@ -9,8 +9,10 @@ import io.nomadtree.core.codec.WireReader;
 import io.nomadtree.core.codec.WireWriter;
 import io.nomadtree.protocol.Node;
 import io.nomadtree.protocol.OperationKind;
+import io.nomadtree.protocol.Value;
 import io.nomadtree.server.proto.StoredBlock;
 import io.nomadtree.server.proto.StoredHeader;
+import io.nomadtree.server.proto.StoredWriter;
 import io.nomadtree.server.storage.Messages;
 import io.nomadtree.server.storage.RangeCursor;
 import java.nio.ByteBuffer;
@@ -19,6 +21,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -91,12 +94,13 @@ final class Block {
   }
 
   /** Reads the block from a partition's index, and leaves the cursor behind its headers. */
-  static Block read(RangeCursor index, NodeId firstId) {
+  static Block read(
+      RangeCursor index, NodeId firstId, Function<ChangeLog.Position, Block> insertLoader) {
     Block inserted = createEmpty(firstId);
     byte[] recordKey = TreeKeys.createBlockKey(firstId);
     index.seek(recordKey);
     if (index.isWithin(recordKey)) {
-      inserted = decodeStored(firstId, index.getValue());
+      inserted = decodeStored(firstId, index.getValue(), insertLoader);
       index.next();
     }
     byte[] prefix = TreeKeys.createBlockPrefix(firstId).addByte(TreeKeys.BLOCK_HEADERS).build();
@@ -111,17 +115,23 @@ final class Block {
     return new Block(firstId, output.build(), 0, output.getSize());
   }
 
-  private static Block decodeStored(NodeId firstId, byte[] stored) {
+  private static Block decodeStored(
+      NodeId firstId, byte[] stored, Function<ChangeLog.Position, Block> insertLoader) {
     ByteString writer = ByteString.EMPTY;
     ByteString nodes = ByteString.EMPTY;
+    long recordTimestamp = 0;
+    int partIndex = 0;
     for (WireReader input = new WireReader(stored, 0, stored.length); input.nextField(); ) {
-      if (input.getNumber() == StoredBlock.WRITER_FIELD_NUMBER) {
-        writer = input.getBytes();
-      } else {
-        nodes = NodePacker.toPacked(input.getNumber(), input.getBytes());
+      switch (input.getNumber()) {
+        case StoredBlock.WRITER_FIELD_NUMBER -> writer = input.getBytes();
+        case StoredBlock.RECORD_TIMESTAMP_FIELD_NUMBER -> recordTimestamp = input.getScalar();
+        case StoredBlock.PART_INDEX_FIELD_NUMBER -> partIndex = (int) input.getScalar();
+        default -> nodes = NodePacker.toPacked(input.getNumber(), input.getBytes());
       }
     }
-    return create(firstId, writer, nodes);
+    return recordTimestamp == 0
+        ? create(firstId, writer, nodes)
+        : insertLoader.apply(new ChangeLog.Position(recordTimestamp, partIndex));
   }
 
   private static void addHeader(WireWriter output, int offset, ByteString header) {

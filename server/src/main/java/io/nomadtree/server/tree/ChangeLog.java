@@ -31,27 +31,20 @@ public final class ChangeLog {
   public record Page(List<EncodedWrite> writes, long byteCount, @Nullable Position next) {}
 
   /** A seek is cheaper than more gets. */
-  private static final int MAX_GET_COUNT = 16;
+  static final int MAX_GET_COUNT = 16;
 
   private final PartitionReader reader;
   private final ChangeTail changeTail;
 
   ChangeLog(PartitionReader reader) {
     this.reader = reader;
-    changeTail = reader.getHotState().changeTail;
+    changeTail = reader.getCache().changeTail;
   }
 
   static @Nullable EncodedWrite loadRecord(
       KeyValueStore store, long placementKey, Position position) {
     byte[] value = store.get(createKey(placementKey, position.timestamp, position.partIndex));
     return value == null ? null : new EncodedWrite(UnsafeByteOperations.unsafeWrap(value));
-  }
-
-  /** Returns whether the partition has a record of the commit at {@code timestamp}. It blocks. */
-  public static boolean hasRecord(RangeCursor cursor, long placementKey, long timestamp) {
-    byte[] prefix = TreeKeys.createChangePrefix().addLong(placementKey).addLong(timestamp).build();
-    cursor.seek(prefix);
-    return cursor.isWithin(prefix);
   }
 
   static byte[] createKey(long placementKey, long timestamp, int partIndex) {
@@ -133,15 +126,14 @@ public final class ChangeLog {
     return () -> {
       EncodedWrite record = null;
       while (record == null && positions.hasNext()) {
-        record = reader.loadRecord(positions.next());
+        record = reader.loadRecord(placementKey, positions.next());
       }
       return record;
     };
   }
 
   private @Nullable List<Position> listPositions(long placementKey, long from, long to) {
-    PartitionLog log = reader.getLog(placementKey);
-    return log == null ? null : log.queryRecords(recent -> recent.listChanges(from, to));
+    return reader.getPartition(placementKey).queryRecords(recent -> recent.listChanges(from, to));
   }
 
   private Supplier<@Nullable EncodedWrite> scanStored(long placementKey, Position start, long to) {

@@ -2,6 +2,7 @@ package io.nomadtree.server.tree;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import io.nomadtree.server.proto.PartitionWrite;
 import io.nomadtree.server.storage.RecordArena;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -110,6 +111,14 @@ final class ChangeTail {
         .putInt(write.size());
     write.copyTo(segment.bytes);
     slots.set(slot, address);
+  }
+
+  /** Makes the partition's records so far unreachable. For the thread that adds. */
+  void removePartition(long placementKey) {
+    AtomicLongArray slots = heads;
+    if (slots != null) {
+      slots.set(filter.getSlot(placementKey), 0);
+    }
   }
 
   /** Returns a partition's records in {@code (from, to]} in order, or null if some are missing. */

@@ -125,8 +125,8 @@ public final class EdgeReader {
     NavigableMap<byte[], Edge> edges = new TreeMap<>(Arrays::compareUnsigned);
     RangeCursor cursor =
         name == null
-            ? reader.getIndexForTraversal(parent.placementKey())
-            : reader.getIndexOfName(new Cell(parent, name));
+            ? reader.openIndexForTraversal(parent.placementKey(), Fingerprints.ofEdges(parent))
+            : reader.openIndex(parent.placementKey(), Fingerprints.ofName(new Cell(parent, name)));
     cursor.seek(
         position.length == 0
             ? prefix

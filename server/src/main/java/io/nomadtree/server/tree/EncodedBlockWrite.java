@@ -78,6 +78,15 @@ public final class EncodedBlockWrite {
         firstId, transaction.getWriter(), NodePacker.toPacked(nodesFieldNumber, nodes));
   }
 
+  /** Returns a serialized {@link StoredBlock} that has only the position of the record. */
+  ByteString encodePointer() {
+    return StoredBlock.newBuilder()
+        .setRecordTimestamp(transaction.getTimestamp())
+        .setPartIndex(transaction.getPartIndex())
+        .build()
+        .toByteString();
+  }
+
   /** Returns the serialized {@link StoredBlock}. */
   ByteString encodeBlock() {
     ByteString writer = transaction.getWriter();

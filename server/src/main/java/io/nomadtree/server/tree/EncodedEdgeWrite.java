@@ -7,7 +7,6 @@ import io.nomadtree.server.proto.EdgeWrite;
 import io.nomadtree.server.proto.StoredLink;
 import io.nomadtree.server.storage.KeyBuilder;
 import io.nomadtree.server.storage.WriteBatch;
-import org.jspecify.annotations.Nullable;
 
 /** A decoded {@link EdgeWrite}. Immutable. */
 final class EncodedEdgeWrite {
@@ -36,9 +35,13 @@ final class EncodedEdgeWrite {
     }
   }
 
-  /** Returns the slot of the child's name, or null if it has none. */
-  @Nullable Cell getSlot() {
-    return name.isEmpty() ? null : new Cell(parent, name);
+  /** Returns the slot of the child's name, which can be empty. */
+  Cell getSlot() {
+    return new Cell(parent, name);
+  }
+
+  boolean isPresent() {
+    return isPresent;
   }
 
   /** Returns whether the child is in another partition. */

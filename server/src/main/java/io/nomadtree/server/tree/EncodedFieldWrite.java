@@ -11,10 +11,16 @@ import io.nomadtree.server.proto.FieldWrite;
 import io.nomadtree.server.proto.StoredFieldVersion;
 import io.nomadtree.server.proto.StoredWriter;
 import io.nomadtree.server.storage.Messages;
+import java.util.Comparator;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link FieldWrite} whose values stay serialized. Immutable. */
 public final class EncodedFieldWrite {
+  /** Commit order. */
+  static final Comparator<EncodedFieldWrite> ORDER =
+      Comparator.comparingLong(EncodedFieldWrite::getTimestamp)
+          .thenComparingInt(EncodedFieldWrite::getOperationIndex);
+
   private final EncodedWrite transaction;
   private final Cell cell;
   private OperationKind kind = OperationKind.OPERATION_KIND_UNSPECIFIED;
@@ -23,7 +29,7 @@ public final class EncodedFieldWrite {
   private ByteString previousValue = ByteString.EMPTY;
   private long creationTimestamp;
   private int creationIndex;
-  private long batchNumber;
+  private @Nullable ByteString result;
 
   /** {@code field} is positioned on one of the field writes of {@code transaction}. */
   EncodedFieldWrite(EncodedWrite transaction, WireReader field) {
@@ -41,7 +47,7 @@ public final class EncodedFieldWrite {
         case FieldWrite.CREATION_TIMESTAMP_FIELD_NUMBER -> creationTimestamp = input.getScalar();
         case FieldWrite.CREATION_INDEX_FIELD_NUMBER -> creationIndex = (int) input.getScalar();
         case FieldWrite.PREVIOUS_VALUE_FIELD_NUMBER -> previousValue = input.getBytes();
-        case FieldWrite.BATCH_NUMBER_FIELD_NUMBER -> batchNumber = input.getScalar();
+        case FieldWrite.RESULT_FIELD_NUMBER -> result = input.getBytes();
         default -> {}
       }
     }
@@ -69,16 +75,9 @@ public final class EncodedFieldWrite {
     return operand;
   }
 
-  /** Returns the write batch after which the coordinator read the field, for a relative write. */
-  long getBatchNumber() {
-    return batchNumber;
-  }
-
-  byte[] createKey() {
-    return TreeKeys.appendVersion(
-        TreeKeys.createFieldPrefix(cell.node()).addText(cell.name()),
-        transaction.getTimestamp(),
-        operationIndex);
+  /** Returns whether it is relative, and pruning has not yet stored its result. */
+  boolean needsPreviousValue() {
+    return isRelative() && result == null;
   }
 
   /**
@@ -86,8 +85,8 @@ public final class EncodedFieldWrite {
    * if that is in the node's current validity interval, or else on what the coordinator read.
    */
   ByteString encodeVersion(@Nullable EncodedVersion previous) {
-    ByteString value = operand;
-    if (isRelative()) {
+    ByteString value = result != null ? result : operand;
+    if (needsPreviousValue()) {
       ByteString base =
           previous != null && previous.compareTo(creationTimestamp, creationIndex) >= 0
               ? previous.getValue()
@@ -96,6 +95,7 @@ public final class EncodedFieldWrite {
       value =
           FieldRules.apply(kind, current, Messages.parse(Value.parser(), operand)).toByteString();
     }
+    int partIndex = transaction.getPartIndex();
     int writerSize =
         transaction.getWriter().size()
             + WireWriter.computeVarintSize(operationIndex)
@@ -104,15 +104,19 @@ public final class EncodedFieldWrite {
         new WireWriter(
                 WireWriter.computeSize(writerSize)
                     + WireWriter.computeSize(value.size())
-                    + (isRelative() ? WireWriter.computeSize(operand.size()) : 0))
+                    + (isRelative() ? WireWriter.computeSize(operand.size()) : 0)
+                    + (partIndex > 0 ? WireWriter.computeVarintSize(partIndex) : 0))
             .beginField(StoredFieldVersion.WRITER_FIELD_NUMBER, writerSize)
             .addContent(transaction.getWriter())
             .addVarint(StoredWriter.OPERATION_INDEX_FIELD_NUMBER, operationIndex)
             .addVarint(StoredWriter.KIND_FIELD_NUMBER, kind.getNumber())
             .addField(StoredFieldVersion.VALUE_FIELD_NUMBER, value);
-    return (isRelative()
-            ? output.addField(StoredFieldVersion.OPERAND_FIELD_NUMBER, operand)
-            : output)
-        .buildByteString();
+    if (isRelative()) {
+      output.addField(StoredFieldVersion.OPERAND_FIELD_NUMBER, operand);
+    }
+    if (partIndex > 0) {
+      output.addVarint(StoredFieldVersion.PART_INDEX_FIELD_NUMBER, partIndex);
+    }
+    return output.buildByteString();
   }
 }

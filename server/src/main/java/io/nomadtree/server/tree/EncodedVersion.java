@@ -2,6 +2,7 @@ package io.nomadtree.server.tree;
 
 import com.google.protobuf.ByteString;
 import io.nomadtree.core.codec.WireReader;
+import io.nomadtree.protocol.Value;
 import io.nomadtree.server.proto.StoredFieldVersion;
 import io.nomadtree.server.proto.StoredWriter;
 import io.nomadtree.server.storage.KeyBuilder;
@@ -10,6 +11,7 @@ import io.nomadtree.server.storage.KeyBuilder;
 final class EncodedVersion {
   private long timestamp;
   private int operationIndex;
+  private int partIndex;
   private ByteString value = ByteString.EMPTY;
 
   EncodedVersion(ByteString serialized) {
@@ -17,6 +19,7 @@ final class EncodedVersion {
       switch (input.getNumber()) {
         case StoredFieldVersion.WRITER_FIELD_NUMBER -> readWriter(input.openMessage());
         case StoredFieldVersion.VALUE_FIELD_NUMBER -> value = input.getBytes();
+        case StoredFieldVersion.PART_INDEX_FIELD_NUMBER -> partIndex = (int) input.getScalar();
         default -> {}
       }
     }
@@ -32,8 +35,9 @@ final class EncodedVersion {
     }
   }
 
-  boolean isBefore(EncodedVersion other) {
-    return compareTo(other.timestamp, other.operationIndex) < 0;
+  /** Returns the position of the record that wrote it, for a version in a segment. */
+  ChangeLog.Position getRecordPosition() {
+    return new ChangeLog.Position(timestamp, partIndex);
   }
 
   /** Returns a serialized {@link Value}. */

@@ -5,6 +5,8 @@ import io.nomadtree.core.NodeId;
 import io.nomadtree.core.codec.WireReader;
 import io.nomadtree.server.proto.HeaderWrite;
 import io.nomadtree.server.proto.PartitionWrite;
+import io.nomadtree.server.proto.ReferenceWrite;
+import io.nomadtree.server.proto.StoredHeader;
 import io.nomadtree.server.proto.StoredWriter;
 import io.nomadtree.server.storage.Messages;
 import java.util.ArrayList;
@@ -94,34 +96,30 @@ public final class EncodedWrite {
     }
   }
 
-  /**
-   * Passes on, in order, the items that can change what is cached.
-   *
-   * @param onHeader gets the node and the serialized {@link StoredHeader}, also of a forwarding
-   * @param onName gets the slot of each edge that has a name
-   */
-  void forEachModification(
-      Consumer<EncodedFieldWrite> onField,
-      BiConsumer<NodeId, ByteString> onHeader,
-      Consumer<Cell> onName) {
+  /** Passes on the node and the serialized {@link StoredHeader} of each header and forwarding. */
+  void forEachHeader(BiConsumer<NodeId, ByteString> action) {
+    if (!hasHeaders() && !has(PartitionWrite.FORWARDINGS_FIELD_NUMBER)) {
+      return;
+    }
     for (WireReader item = openItems(); item.nextField(); ) {
-      switch (item.getNumber()) {
-        case PartitionWrite.FIELDS_FIELD_NUMBER ->
-            onField.accept(new EncodedFieldWrite(this, item));
-        case PartitionWrite.HEADERS_FIELD_NUMBER, PartitionWrite.FORWARDINGS_FIELD_NUMBER -> {
-          WireReader node = item.openMessage();
-          WireReader header = item.openMessage();
-          node.findField(HeaderWrite.NODE_FIELD_NUMBER);
-          header.findField(HeaderWrite.HEADER_FIELD_NUMBER);
-          onHeader.accept(node.getNodeId(), header.getBytes());
-        }
-        case PartitionWrite.EDGES_FIELD_NUMBER -> {
-          Cell slot = new EncodedEdgeWrite(this, item).getSlot();
-          if (slot != null) {
-            onName.accept(slot);
-          }
-        }
-        default -> {}
+      if (item.getNumber() == PartitionWrite.HEADERS_FIELD_NUMBER
+          || item.getNumber() == PartitionWrite.FORWARDINGS_FIELD_NUMBER) {
+        WireReader node = item.openMessage();
+        WireReader header = item.openMessage();
+        node.findField(HeaderWrite.NODE_FIELD_NUMBER);
+        header.findField(HeaderWrite.HEADER_FIELD_NUMBER);
+        action.accept(node.getNodeId(), header.getBytes());
+      }
+    }
+  }
+
+  void forEachReferenceTarget(Consumer<NodeId> action) {
+    if (has(PartitionWrite.REFERENCES_FIELD_NUMBER)) {
+      for (WireReader item = openItems();
+          item.findField(PartitionWrite.REFERENCES_FIELD_NUMBER); ) {
+        WireReader target = item.openMessage();
+        target.findField(ReferenceWrite.TARGET_FIELD_NUMBER);
+        action.accept(target.getNodeId());
       }
     }
   }
@@ -149,9 +147,19 @@ public final class EncodedWrite {
     return has(PartitionWrite.BLOCKS_FIELD_NUMBER);
   }
 
-  /** Returns whether it writes more than references and forwardings, which no device sees. */
+  boolean hasFields() {
+    return has(PartitionWrite.FIELDS_FIELD_NUMBER);
+  }
+
+  boolean hasOnlyFields() {
+    return !changesStructure()
+        && !has(PartitionWrite.REFERENCES_FIELD_NUMBER)
+        && !has(PartitionWrite.FORWARDINGS_FIELD_NUMBER);
+  }
+
+  /** Returns whether a download needs it. No device sees references and forwardings. */
   public boolean changesTree() {
-    return changesStructure() || has(PartitionWrite.FIELDS_FIELD_NUMBER);
+    return (changesStructure() || hasFields()) && !has(PartitionWrite.IS_MIGRATED_FIELD_NUMBER);
   }
 
   boolean changesStructure() {

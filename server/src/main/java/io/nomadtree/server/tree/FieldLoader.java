@@ -11,17 +11,13 @@ import java.util.List;
 /** Reads the newest versions of fields from a partition's index, to cache them as {@link Rows}. */
 final class FieldLoader {
   private static final int MAX_FIELD_COUNT = 256;
-  private static final int MAX_STORED_FIELD_COUNT = 64;
 
   private final RangeCursor index;
-  private final boolean isStored;
-  private final List<Rows.Versions> fields = new ArrayList<>(0);
-  private boolean hasSought;
 
-  /** In an index that {@code isStored}, it makes at most one seek. */
-  FieldLoader(RangeCursor index, boolean isStored) {
+  private final List<Rows.Versions> fields = new ArrayList<>(0);
+
+  FieldLoader(RangeCursor index) {
     this.index = index;
-    this.isStored = isStored;
   }
 
   static Rows.Versions loadField(RangeCursor index, Cell cell) {
@@ -53,7 +49,7 @@ final class FieldLoader {
   boolean loadBlock(NodeId firstId) {
     byte[] cells = TreeKeys.createBlockPrefix(firstId).addByte(TreeKeys.BLOCK_CELLS).build();
     while (index.isWithin(cells)) {
-      if (fields.size() == (isStored ? MAX_STORED_FIELD_COUNT : MAX_FIELD_COUNT)) {
+      if (fields.size() == MAX_FIELD_COUNT) {
         return false;
       }
       byte[] key = index.getKey();
@@ -64,13 +60,7 @@ final class FieldLoader {
         fields.add(readVersions(index, TreeKeys.getCell(key), prefix));
         target = TreeKeys.getEndOfVersions(prefix);
       }
-      if (!index.stepTo(target)) {
-        if (isStored && hasSought) {
-          return false;
-        }
-        hasSought = true;
-        index.seek(target);
-      }
+      index.advanceTo(target);
     }
     return true;
   }

@@ -5,21 +5,26 @@ import com.google.protobuf.UnsafeByteOperations;
 import io.nomadtree.core.NodeId;
 import java.nio.ByteBuffer;
 import java.nio.IntBuffer;
+import java.util.function.IntConsumer;
 
 /**
- * A set of 32-bit hashes of what a partition's log has written, which proves that it lacks a block
- * or a name. Checkpoints store them, so the hash function is part of the format. One thread adds;
- * any thread reads.
+ * A set of 32-bit hashes of what a part of a partition's index has, which proves that it lacks a
+ * block or a name. Heads and segments store them, so the hash function is part of the format. One
+ * thread adds; any thread reads.
  */
 final class Fingerprints {
+  /** Every set that is not empty contains it. */
+  static final int ANY = 0;
+
   private static final int BLOCK = 1;
   private static final int MODIFIED_BLOCK = 2;
   private static final int NAME = 3;
+  private static final int EDGES = 4;
 
   /** Open addressing. 0 is an empty slot. */
   private volatile int[] slots;
 
-  private int count;
+  private volatile int count;
 
   /** Reads the result of {@link #serialize}. */
   Fingerprints(ByteString serialized) {
@@ -40,9 +45,16 @@ final class Fingerprints {
     return computeHash(MODIFIED_BLOCK, node.group(), TreeKeys.getBlockIndex(node.ordinal()), 0);
   }
 
-  /** Stands for an edge write with the name. */
+  /** Stands for an edge or a reference of any node in the block of {@code node}. */
+  static int ofEdges(NodeId node) {
+    return computeHash(EDGES, node.group(), TreeKeys.getBlockIndex(node.ordinal()), 0);
+  }
+
+  /** Stands for an edge write with the name. An edge within a block is not written. */
   static int ofName(Cell slot) {
-    return computeHash(NAME, slot.node().group(), slot.node().ordinal(), slot.name().hashCode());
+    return slot.name().isEmpty()
+        ? ofEdges(slot.node())
+        : computeHash(NAME, slot.node().group(), slot.node().ordinal(), slot.name().hashCode());
   }
 
   private static int computeHash(int kind, long group, int ordinal, int nameHash) {
@@ -57,15 +69,64 @@ final class Fingerprints {
 
   boolean contains(int hash) {
     int[] table = slots;
-    return table[findSlot(table, hash)] == hash;
+    return hash == ANY ? !isEmpty() : table[findSlot(table, hash)] == hash;
   }
 
-  /** Returns whether {@code hash} is new. */
-  boolean add(int hash) {
+  boolean isEmpty() {
+    return count == 0;
+  }
+
+  int getCount() {
+    return count;
+  }
+
+  /** Adds the fingerprints of the index entries of {@code record}. */
+  void addRecord(EncodedWrite record) {
+
+    record.forEachField(field -> addModification(field.getCell().node()));
+    record.forEachEdge(edge -> addEdge(edge.getSlot()));
+    record.forEachReferenceTarget(target -> add(ofEdges(target)));
+    record.forEachHeader((node, _) -> addModification(node));
+    record.forEachBlock(block -> add(ofBlock(block.getFirstId())));
+  }
+
+  void addIndexKey(byte[] key) {
+    NodeId firstId = TreeKeys.getFirstId(key);
+    if (TreeKeys.isBlockKey(key)) {
+      add(ofBlock(firstId));
+    } else if (TreeKeys.isEdgeKey(key)) {
+      addEdge(TreeKeys.getCell(key));
+    } else if (TreeKeys.isReferenceKey(key)) {
+      add(ofEdges(firstId));
+    } else {
+      addModification(firstId);
+    }
+  }
+
+  private void addModification(NodeId node) {
+    add(ofModifiedBlock(node));
+    add(ofBlock(node));
+  }
+
+  private void addEdge(Cell slot) {
+    add(ofEdges(slot.node()));
+    add(ofName(slot));
+  }
+
+  void forEach(IntConsumer action) {
+    for (int hash : slots) {
+      if (hash != 0) {
+        action.accept(hash);
+      }
+    }
+  }
+
+  @SuppressWarnings("NonAtomicVolatileUpdate") // One thread adds.
+  private void add(int hash) {
     int[] table = slots;
     int slot = findSlot(table, hash);
     if (table[slot] == hash) {
-      return false;
+      return;
     }
     table[slot] = hash;
     if (++count * 4 > table.length * 3) {
@@ -75,7 +136,6 @@ final class Fingerprints {
       }
       slots = larger;
     }
-    return true;
   }
 
   int getHeapBytes() {
@@ -84,11 +144,7 @@ final class Fingerprints {
 
   ByteString serialize() {
     ByteBuffer output = ByteBuffer.allocate(Integer.BYTES * count);
-    for (int hash : slots) {
-      if (hash != 0) {
-        output.putInt(hash);
-      }
-    }
+    forEach(output::putInt);
     return UnsafeByteOperations.unsafeWrap(output.array());
   }
 

@@ -14,45 +14,96 @@ import io.nomadtree.server.storage.Messages;
 import io.nomadtree.server.storage.RangeCursor;
 import io.nomadtree.server.storage.SortedEntries;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
+import java.util.function.IntFunction;
 
 /** Derives the entries of a partition's index from its records. {@link TreeKeys} lists them. */
 final class IndexDeriver {
   private IndexDeriver() {}
 
-  /** Returns {@code index} with the entries of {@code records}, which it may already have. */
-  static SortedEntries extend(SortedEntries index, List<EncodedWrite> records) {
+  /**
+   * Returns {@code tail} with the entries of {@code records}, which it may already have.
+   *
+   * @param segments opens the earlier parts of the index that can have a fingerprint
+   */
+  static SortedEntries extendTail(
+      SortedEntries tail, List<EncodedWrite> records, IntFunction<List<RangeCursor>> segments) {
+    return tail.addAll(
+        deriveEntries(
+            records,
+            EncodedBlockWrite::encodeBlock,
+            write -> {
+              if (!write.needsPreviousValue()) {
+                return tail.openCursor();
+              }
+              List<RangeCursor> parts =
+                  segments.apply(Fingerprints.ofModifiedBlock(write.getCell().node()));
+              parts.addFirst(tail.openCursor());
+              return IndexCursor.merge(parts);
+            }));
+  }
+
+  /** As {@link #extendTail}, for a new segment. Its blocks point to their records. */
+  static SortedEntries deriveSegment(
+      List<EncodedWrite> records, IntFunction<List<RangeCursor>> segments) {
+    return SortedEntries.EMPTY.addAll(
+        deriveEntries(
+            records,
+            EncodedBlockWrite::encodePointer,
+            write ->
+                IndexCursor.merge(
+                    write.needsPreviousValue()
+                        ? segments.apply(Fingerprints.ofModifiedBlock(write.getCell().node()))
+                        : List.of())));
+  }
+
+  /**
+   * Returns the entries of {@code records}, and the later field versions that they change.
+   *
+   * @param indexOpener opens the existing versions of a field, given the first write to it
+   */
+  static List<SortedEntries.Entry> deriveEntries(
+      List<EncodedWrite> records,
+      Function<EncodedBlockWrite, ByteString> blockEncoder,
+      Function<EncodedFieldWrite, RangeCursor> indexOpener) {
     List<SortedEntries.Entry> entries = new ArrayList<>(4 * records.size());
-    Map<Cell, List<EncodedFieldWrite>> writesByCell = new HashMap<>();
+    Map<Cell, List<EncodedFieldWrite>> writesByCell = new LinkedHashMap<>();
     for (EncodedWrite record : records) {
-      putStructure(record, (key, value) -> entries.add(new SortedEntries.Entry(key, value)));
+      putStructure(
+          record, blockEncoder, (key, value) -> entries.add(new SortedEntries.Entry(key, value)));
       record.forEachField(
           write ->
               writesByCell.computeIfAbsent(write.getCell(), _ -> new ArrayList<>(2)).add(write));
     }
-    RangeCursor cursor = index.openCursor();
     writesByCell.forEach(
         (cell, writes) -> {
+          writes.sort(EncodedFieldWrite.ORDER);
           byte[] prefix = TreeKeys.createVersionsPrefix(cell);
-          List<ByteString> stored = VersionMerger.readVersionsFrom(cursor, writes.getFirst());
+          List<ByteString> stored =
+              VersionMerger.readVersionsFrom(
+                  indexOpener.apply(writes.getFirst()), writes.getFirst());
           for (ByteString version : VersionMerger.merge(stored, writes)) {
             entries.add(
                 new SortedEntries.Entry(new EncodedVersion(version).createKey(prefix), version));
           }
         });
-    return index.addAll(entries);
+    return entries;
   }
 
   /** Passes all entries of {@code record} but its field versions to {@code output}. */
-  static void putStructure(EncodedWrite record, BiConsumer<byte[], ByteString> output) {
+  private static void putStructure(
+      EncodedWrite record,
+      Function<EncodedBlockWrite, ByteString> blockEncoder,
+      BiConsumer<byte[], ByteString> output) {
     for (WireReader item = record.openItems(); item.nextField(); ) {
       switch (item.getNumber()) {
         case PartitionWrite.BLOCKS_FIELD_NUMBER -> {
           EncodedBlockWrite block = new EncodedBlockWrite(record, item);
-          output.accept(TreeKeys.createBlockKey(block.getFirstId()), block.encodeBlock());
+          output.accept(TreeKeys.createBlockKey(block.getFirstId()), blockEncoder.apply(block));
         }
         case PartitionWrite.HEADERS_FIELD_NUMBER, PartitionWrite.FORWARDINGS_FIELD_NUMBER ->
             putHeader(Messages.parse(HeaderWrite.parser(), item.getBytes()), output);

@@ -28,6 +28,10 @@ final class NetChangeCache {
     return summaries.asMap().containsKey(new Key(treeId, placementKey));
   }
 
+  void remove(int treeId, long placementKey) {
+    summaries.invalidate(new Key(treeId, placementKey));
+  }
+
   /** Returns a summary that covers {@code (from, to]}, or null if it would be too large. */
   @Nullable NetChanges load(
       int treeId, TreeReader reader, long placementKey, long from, long to, boolean needsIndex) {

@@ -1,7 +1,7 @@
 package io.nomadtree.server.tree;
 
 import io.nomadtree.core.NodeId;
-import io.nomadtree.server.storage.KeyBuilder;
+import io.nomadtree.server.storage.KeySpace;
 import io.nomadtree.server.storage.KeyValueStore;
 import io.nomadtree.server.storage.RangeCursor;
 import java.util.ArrayList;
@@ -37,26 +37,20 @@ final class NodeLister {
       KeyValueStore store, long firstKey, int maxCount) {
     NavigableSet<Long> keys = new TreeSet<>(Long::compareUnsigned);
     try (RangeCursor cursor = new RangeCursor(store)) {
-      for (KeyBuilder prefix :
-          List.of(
-              TreeKeys.createChangePrefix(),
-              TreeKeys.createCheckpointPrefix(),
-              TreeKeys.createMarkerPrefix())) {
-        TreeKeys.forEachPartition(cursor, prefix.build(), firstKey, maxCount, keys::add);
-      }
+      TreeKeys.forEachPartition(
+          cursor, KeySpace.RECORDS.getPrefix(), firstKey, maxCount, keys::add);
     }
-    while (keys.size() > maxCount) {
-      keys.pollLast();
-    }
+
     return keys;
   }
 
   private static void addNodes(
       PartitionReader reader, NodeId first, int minCount, List<NodeId> nodes) {
     byte[] prefix = TreeKeys.createIndexPrefix().addLong(first.placementKey()).build();
+    RangeCursor cursor = reader.openIndexForTraversal(first.placementKey(), Fingerprints.ANY);
     for (byte[] target = TreeKeys.createBlockKey(first); nodes.size() < minCount; ) {
-      RangeCursor cursor = reader.getIndexForTraversal(first.placementKey());
-      cursor.seek(target);
+
+      cursor.advanceTo(target);
       if (!cursor.isWithin(prefix)) {
         return;
       }

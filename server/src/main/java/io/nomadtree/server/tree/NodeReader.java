@@ -128,11 +128,11 @@ public final class NodeReader {
       String afterField,
       int maxBytes,
       ToIntBiFunction<String, RangeCursor> visitor) {
-    PartitionLog log = partitions.getLog(node.placementKey());
-    if (log != null && !log.mayHaveModified(node)) {
+    int fingerprint = Fingerprints.ofModifiedBlock(node);
+    if (!partitions.getPartition(node.placementKey()).mayContain(fingerprint)) {
       return "";
     }
-    RangeCursor cursor = partitions.getIndex(node.placementKey());
+    RangeCursor cursor = partitions.openIndex(node.placementKey(), fingerprint);
     byte[] prefix = TreeKeys.createFieldPrefix(node).build();
     cursor.seek(
         afterField.isEmpty()

@@ -21,6 +21,9 @@ final class RecentRecords {
 
   private static final int ITEM_BYTES = 16;
 
+  /** A block in a larger transaction is found faster in the index. */
+  private static final int MAX_SEARCHED_PART_COUNT = 2;
+
   private byte[] items;
   private int count;
   private long droppedCount;
@@ -30,7 +33,7 @@ final class RecentRecords {
 
   /** Reads the result of {@link #serialize}. */
   RecentRecords(ByteString serialized, long bound) {
-    items = new byte[serialized.size() + 4 * ITEM_BYTES];
+    items = new byte[serialized.size() + 2 * ITEM_BYTES];
     serialized.copyTo(items, 0);
     count = serialized.size() / ITEM_BYTES;
     this.bound = bound;
@@ -104,10 +107,12 @@ final class RecentRecords {
     return totalCount < droppedCount ? null : list((int) (totalCount - droppedCount), _ -> true);
   }
 
-  /** Returns the listed records that can have inserted nodes of {@code group}. */
+  /** Returns the first listed records that can have inserted nodes of {@code group}. */
   List<ChangeLog.Position> listOfGroup(long group) {
     int hash = Long.hashCode(group);
-    return list(0, index -> BigEndian.getInt(items, index * ITEM_BYTES + NONCE_HASH) == hash);
+    List<ChangeLog.Position> parts =
+        list(0, index -> BigEndian.getInt(items, index * ITEM_BYTES + NONCE_HASH) == hash);
+    return parts.subList(0, Math.min(parts.size(), MAX_SEARCHED_PART_COUNT));
   }
 
   /** The result is in commit order. */

@@ -44,9 +44,9 @@ final class RowTable {
     bytes = new byte[FIRST_ROW + maxRowBytes];
   }
 
-  /** Reads the result of {@link #serialize}, and leaves room for {@code spareBytes}. */
-  static RowTable parse(ByteString rows, int keyCount, int spareBytes) {
-    RowTable table = new RowTable(keyCount + keyCount / 2, rows.size() + spareBytes);
+  /** Reads the result of {@link #serialize}. Most tables are only read, so it is full. */
+  static RowTable parse(ByteString rows, int keyCount) {
+    RowTable table = new RowTable(keyCount, rows.size());
     rows.copyTo(table.bytes, FIRST_ROW);
     table.end += rows.size();
     for (int row = FIRST_ROW; row < table.end; row += table.getSize(row)) {

@@ -34,20 +34,20 @@ class Rows extends RowCache.Entry {
   private static final byte[] NO_NAME = {};
   private static final int MAX_BLOCK_BYTES = 64 << 10;
   private static final int MAX_VERSION_BYTES = 4 << 10;
-  private static final int MAX_TABLE_BYTES = 1 << 20;
+  private static final int MIN_SPARE_BYTES = 512;
   private static final int FIXED_HEAP_BYTES = 240;
 
-  private final int minSpareBytes;
-  private volatile RowTable table;
+  private final int maxBytes;
+  private volatile RowTable table = RowTable.EMPTY;
 
-  /** The rows can hold the writes of the batches up to this one. */
-  volatile long lastBatchNumber;
+  /** All rows are dropped when they pass {@code maxBytes}. */
+  Rows(int maxBytes) {
+    this.maxBytes = maxBytes;
+  }
 
-  /** A table that replaces {@code table} has {@code minSpareBytes} of room for later rows. */
-  Rows(RowTable table, int minSpareBytes) {
-    this.table = table;
-
-    this.minSpareBytes = minSpareBytes;
+  /** Replaces the rows with a serialized result of {@link #copyRows}. */
+  final void parseRows(ByteString rows, int keyCount) {
+    table = rows.isEmpty() ? RowTable.EMPTY : RowTable.parse(rows, keyCount);
   }
 
   @Override
@@ -142,7 +142,7 @@ class Rows extends RowCache.Entry {
   }
 
   final void applyName(Cell slot) {
-    if (find(table, NAME, slot, encodeName(slot)) != RowTable.NONE) {
+    if (!slot.name().isEmpty() && find(table, NAME, slot, encodeName(slot)) != RowTable.NONE) {
       putHolder(slot, ByteString.EMPTY);
     }
   }
@@ -179,7 +179,7 @@ class Rows extends RowCache.Entry {
         }
       }
     }
-    boolean isKnown = previous != RowTable.NONE || isComplete || !write.isRelative();
+    boolean isKnown = previous != RowTable.NONE || isComplete || !write.needsPreviousValue();
     List<ByteString> versions =
         isKnown ? VersionMerger.merge(stored.reversed(), List.of(write)) : List.of();
     if (isKnown && versions.isEmpty()) {
@@ -194,7 +194,7 @@ class Rows extends RowCache.Entry {
 
   /** Drops the blocks and names that were not used since the last call. */
   final void dropUnusedRows() {
-    RowTable rows = copy(true, 0, 0, 0, minSpareBytes);
+    RowTable rows = copy(true, 0, 0, 0, MIN_SPARE_BYTES);
     for (int row : rows.listRows()) {
       rows.markUnused(row);
     }
@@ -242,10 +242,10 @@ class Rows extends RowCache.Entry {
     if (table.hasRoom(keyCount, byteCount)) {
       return true;
     }
-    RowTable compacted = copy(false, 0, keyCount, byteCount, minSpareBytes);
+    RowTable compacted = copy(false, 0, keyCount, byteCount, MIN_SPARE_BYTES);
     table =
-        compacted.getRowBytes() > MAX_TABLE_BYTES
-            ? new RowTable(keyCount, byteCount + minSpareBytes)
+        compacted.getRowBytes() > maxBytes
+            ? new RowTable(keyCount, byteCount + MIN_SPARE_BYTES)
             : compacted;
     updateWeight();
     return false;

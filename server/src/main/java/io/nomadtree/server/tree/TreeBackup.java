@@ -1,7 +1,7 @@
 package io.nomadtree.server.tree;
 
 import io.nomadtree.server.proto.StoredBlock;
-import io.nomadtree.server.storage.KeyBuilder;
+import io.nomadtree.server.storage.KeySpace;
 import io.nomadtree.server.storage.Messages;
 import java.util.List;
 import java.util.stream.Stream;
@@ -11,26 +11,26 @@ public final class TreeBackup {
   private TreeBackup() {}
 
   /**
-   * Returns the first bytes of the tree's keys. The placement key follows each. Pruning moves a
-   * partition's data from records to packs, and indexing from packs to the index, so a backup that
-   * reads them in this order misses nothing.
+   * Returns the first bytes of the tree's keys. The placement key follows each. Only a store that
+   * awaits its migration has packs and index keys.
    */
   public static List<byte[]> getPrefixes() {
     return Stream.of(
-            TreeKeys.createChangePrefix(),
-            TreeKeys.createPackPrefix(),
-            TreeKeys.createIndexPrefix(),
-            TreeKeys.createLinkPrefix())
-        .map(KeyBuilder::build)
+            KeySpace.RECORDS,
+            KeySpace.PACKS,
+            KeySpace.NODES,
+            KeySpace.LINKS,
+            KeySpace.INDEX_MARKERS)
+        .map(KeySpace::getPrefix)
         .toList();
   }
 
   /** Returns the timestamp of the commit that wrote a key, or 0 if it is below the horizon. */
   public static long getCommitTimestamp(byte[] key, byte[] value) {
-    if (key[0] == TreeKeys.createChangePrefix().build()[0]) {
+    if (KeySpace.RECORDS.contains(key)) {
       return ChangeLog.getTimestamp(key);
     }
-    if (TreeKeys.isPackKey(key)) {
+    if (KeySpace.PACKS.contains(key) || KeySpace.INDEX_MARKERS.contains(key)) {
       return 0;
     }
     return TreeKeys.isBlockKey(key)

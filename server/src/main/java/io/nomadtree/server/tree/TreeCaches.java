@@ -5,14 +5,14 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import io.nomadtree.server.storage.SortedEntries;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The heap for the hot state of all trees on a node. Only trees that are read use it, so the
  * leaders share it whatever their number. Thread-safe.
  */
 public final class TreeCaches {
-  /** The index of the first {@code recordCount} records of a {@link PartitionLog}, at least. */
-  record DerivedIndex(SortedEntries entries, long recordCount) {}
+  private record IndexPart(Object value, int heapBytes) {}
 
   private static final int HEAP_BYTES_PER_ENTRY = 160;
   private static final long FULL_SIZE_TABLE_CACHE_BYTES = 64L << 20;
@@ -22,14 +22,13 @@ public final class TreeCaches {
 
   private static final int MAX_TABLE_SIZE_SHIFT = 10;
 
-  final RowCache rows;
-
-  /** By {@link PartitionLog#getIndexKey}. */
-  final Cache<Object, DerivedIndex> derivedIndexes;
-
+  final RowCache partitions;
   final NetChangeCache netChanges;
   final ChangeTail.Memory changeTail;
-  final LogLimits logLimits;
+  final TreeLimits limits;
+
+  /** Immutable values: the pages and directories of segments, and the entries of tails. */
+  private final Cache<Object, IndexPart> indexParts;
 
   private final long maxBytes;
   private final IntSupplier replicaCount;
@@ -44,13 +43,12 @@ public final class TreeCaches {
   public TreeCaches(long maxBytes, IntSupplier replicaCount) {
     this.maxBytes = maxBytes;
     this.replicaCount = replicaCount;
-    rows = new RowCache(maxBytes / 20 * 10);
-    derivedIndexes =
+    partitions = new RowCache(maxBytes / 20 * 10);
+    indexParts =
         Caffeine.newBuilder()
             .executor(Runnable::run)
             .maximumWeight(maxBytes / 20 * 2)
-            .<Object, DerivedIndex>weigher(
-                (_, index) -> HEAP_BYTES_PER_ENTRY + (int) index.entries.estimateHeapBytes())
+            .<Object, IndexPart>weigher((_, part) -> HEAP_BYTES_PER_ENTRY + part.heapBytes)
             .build();
     homeEntries =
         Caffeine.newBuilder()
@@ -61,7 +59,16 @@ public final class TreeCaches {
             .build();
     netChanges = new NetChangeCache(maxBytes / 20 * 4);
     changeTail = new ChangeTail.Memory(maxBytes / 20 * 3);
-    logLimits = LogLimits.forCache(maxBytes);
+    limits = TreeLimits.forCache(maxBytes);
+  }
+
+  <T> @Nullable T findIndexPart(Object key, Class<T> type) {
+    IndexPart part = indexParts.getIfPresent(key);
+    return part == null ? null : type.cast(part.value);
+  }
+
+  void putIndexPart(Object key, Object value, long heapBytes) {
+    indexParts.put(key, new IndexPart(value, Math.clamp(heapBytes, 0, 1 << 30)));
   }
 
   /** A new tree's hash tables are divided by this power of two, so that those of all trees fit. */

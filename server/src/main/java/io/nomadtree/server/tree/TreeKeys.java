@@ -8,34 +8,38 @@ import io.nomadtree.server.storage.RangeCursor;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
-import java.util.List;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The keys of the versioned tree. {@code ~version} is the complement of the commit timestamp and
- * operation index, so the newest version comes first. The keys with prefix 1 are a partition's
- * <em>index</em>, which is stored only for the partitions with a marker. In it, everything about a
- * block of 32 nodes is adjacent, and one seek finds the block with all later headers.
+ * operation index, so the newest version comes first. The store has these:
  *
  * <pre>
- *  1                                                       the number of write batches
+ *  1                                the numbers of the last write batch and of the last rewrite
+ *  2 key timestamp part             PartitionWrite (a record)
+ *  3 key child ~version             StoredLink
+ * 21 key                            PartitionHead
+ * 22 key segment page               a SegmentPage; as page -1, a SegmentDirectory
+ * 23 key                            empty: the head lacks records
+ * 24                                LayoutState
+ * </pre>
+ *
+ * The keys of a partition's <em>index</em> are inside its segments. Everything about a block of 32
+ * nodes is adjacent, and one seek finds the block with all later headers. Data formats 1 to 5 could
+ * have them in the store itself, beside the prefixes 16 to 18.
+ *
+ * <pre>
  *  1 key group block 0                                     StoredBlock
  *  1 key group block 1 offset ~version                     StoredHeader
  *  1 key group block 2 offset 1 field ~version             StoredFieldVersion
  *  1 key group block 2 offset 2 name child ~version        one byte: 1 if the edge is present
  *  1 key group block 2 offset 3 ~version                   ReferenceWrite
- *  2 key timestamp part                                    PartitionWrite (a record)
- *  3 key child ~version                                    StoredLink
- * 16 key                                                   Checkpoint; empty if only packs exist
- * 17 key timestamp                                         StoredPack; the last one has all bits set
- * 18                                                       empty: the markers are complete
- * 18 key                                                   empty: the marker of a stored index
  * </pre>
  */
 public final class TreeKeys {
   static final int VERSION_BYTES = Long.BYTES + Integer.BYTES;
-  static final int PARTITION_PREFIX_BYTES = 1 + Long.BYTES;
+
   static final int BLOCK_SIZE = 32;
   static final int BLOCK_HEADERS = 1;
   static final int BLOCK_CELLS = 2;
@@ -44,9 +48,6 @@ public final class TreeKeys {
   private static final int NODES = KeySpace.NODES.getPrefixByte();
   private static final int CHANGES = KeySpace.RECORDS.getPrefixByte();
   private static final int LINKS = KeySpace.LINKS.getPrefixByte();
-  private static final int CHECKPOINTS = KeySpace.CHECKPOINTS.getPrefixByte();
-  private static final int PACKS = KeySpace.PACKS.getPrefixByte();
-  private static final int MARKERS = KeySpace.INDEX_MARKERS.getPrefixByte();
   private static final int BLOCK_RECORD = 0;
   private static final int BLOCK_PREFIX_BYTES = 1 + NodeId.BYTE_COUNT;
   private static final int BLOCK_KEY_BYTES = BLOCK_PREFIX_BYTES + 1;
@@ -55,11 +56,6 @@ public final class TreeKeys {
   private static final int REFERENCES = 3;
 
   private TreeKeys() {}
-
-  /** Returns the one-byte prefixes that a placement key follows. A split divides them by range. */
-  public static List<Integer> listPartitionPrefixes() {
-    return List.of(NODES, CHANGES, LINKS, CHECKPOINTS, PACKS, MARKERS);
-  }
 
   public static int getBlockIndex(int ordinal) {
     return Integer.divideUnsigned(ordinal, BLOCK_SIZE);
@@ -122,6 +118,14 @@ public final class TreeKeys {
     return isCellKey(indexKey, FIELDS);
   }
 
+  static boolean isEdgeKey(byte[] indexKey) {
+    return isCellKey(indexKey, EDGES);
+  }
+
+  static boolean isReferenceKey(byte[] indexKey) {
+    return isCellKey(indexKey, REFERENCES);
+  }
+
   private static boolean isCellKey(byte[] indexKey, int kind) {
     return indexKey[BLOCK_PREFIX_BYTES] == BLOCK_CELLS && indexKey[CELL_PREFIX_BYTES - 1] == kind;
   }
@@ -132,18 +136,27 @@ public final class TreeKeys {
     return new NodeId(block.placementKey(), block.group(), block.ordinal() * BLOCK_SIZE);
   }
 
+  /** Returns the node in the key of anything but a block. For an edge, that is the parent. */
+  static NodeId getNode(byte[] indexKey) {
+    NodeId firstId = getFirstId(indexKey);
+    return new NodeId(
+        firstId.placementKey(),
+        firstId.group(),
+        firstId.ordinal() + indexKey[BLOCK_PREFIX_BYTES + 1]);
+  }
+
+  static NodeId getChild(byte[] edgeKey) {
+    return NodeId.read(edgeKey, edgeKey.length - VERSION_BYTES - NodeId.BYTE_COUNT);
+  }
+
   /** Returns the node and the name in the key of a field version or an edge. */
   static Cell getCell(byte[] key) {
-    NodeId firstId = getFirstId(key);
     int nameEnd = CELL_PREFIX_BYTES;
     while (key[nameEnd] != 0) {
       nameEnd++;
     }
     return new Cell(
-        new NodeId(
-            firstId.placementKey(),
-            firstId.group(),
-            firstId.ordinal() + key[BLOCK_PREFIX_BYTES + 1]),
+        getNode(key),
         new String(key, CELL_PREFIX_BYTES, nameEnd - CELL_PREFIX_BYTES, StandardCharsets.UTF_8));
   }
 
@@ -165,7 +178,7 @@ public final class TreeKeys {
     return createBlockPrefix(node).addByte(BLOCK_RECORD).build();
   }
 
-  public static boolean isBlockKey(byte[] key) {
+  static boolean isBlockKey(byte[] key) {
     return key.length == BLOCK_KEY_BYTES && key[0] == NODES;
   }
 
@@ -197,28 +210,25 @@ public final class TreeKeys {
     return new KeyBuilder(LINKS);
   }
 
-  static KeyBuilder createCheckpointPrefix() {
-    return new KeyBuilder(CHECKPOINTS);
+  static byte[] createHeadKey(long placementKey) {
+    return KeySpace.HEADS.startKey().addLong(placementKey).build();
   }
 
-  static byte[] createCheckpointKey(long placementKey) {
-    return createCheckpointPrefix().addLong(placementKey).build();
+  static byte[] createSegmentKey(long placementKey, long segmentId, int pageIndex) {
+    return KeySpace.SEGMENTS
+        .startKey()
+        .addLong(placementKey)
+        .addLong(segmentId)
+        .addInt(pageIndex)
+        .build();
   }
 
-  public static boolean isCheckpointKey(byte[] key) {
-    return key.length == PARTITION_PREFIX_BYTES && key[0] == CHECKPOINTS;
+  static byte[] createDirtyMarkerKey(long placementKey) {
+    return KeySpace.DIRTY_MARKERS.startKey().addLong(placementKey).build();
   }
 
-  static boolean isPackKey(byte[] key) {
-    return key.length > PARTITION_PREFIX_BYTES && key[0] == PACKS;
-  }
-
-  static KeyBuilder createPackPrefix() {
-    return new KeyBuilder(PACKS);
-  }
-
-  static KeyBuilder createMarkerPrefix() {
-    return new KeyBuilder(MARKERS);
+  static byte[] createIndexMarkerKey(long placementKey) {
+    return KeySpace.INDEX_MARKERS.startKey().addLong(placementKey).build();
   }
 
   static boolean differOnlyInVersion(byte[] left, byte[] right) {

@@ -42,13 +42,13 @@ public final class TreeReader implements Ancestry, AutoCloseable {
   }
 
   public boolean hasNetChanges(long placementKey) {
-    return partitions.getHotState().hasNetChanges(placementKey);
+    return partitions.getCache().hasNetChanges(placementKey);
   }
 
   /** Returns a summary of a partition's changes that covers {@code (from, to]}, or null. */
   public @Nullable NetChanges loadNetChanges(
       long placementKey, long from, long to, boolean needsIndex) {
-    return partitions.getHotState().loadNetChanges(this, placementKey, from, to, needsIndex);
+    return partitions.getCache().loadNetChanges(this, placementKey, from, to, needsIndex);
   }
 
   public EdgeReader getEdges() {
@@ -180,7 +180,7 @@ public final class TreeReader implements Ancestry, AutoCloseable {
   public List<ReferenceWrite> readReferences(NodeId target, long since) {
     byte[] prefix = TreeKeys.createReferencePrefix(target).build();
     List<ReferenceWrite> references = new ArrayList<>(0);
-    RangeCursor cursor = partitions.getIndex(target.placementKey());
+    RangeCursor cursor = partitions.openIndex(target.placementKey(), Fingerprints.ofEdges(target));
     for (cursor.seek(prefix);
         cursor.isWithin(prefix) && TreeKeys.getTimestamp(cursor.getKey()) > since;
         cursor.next()) {

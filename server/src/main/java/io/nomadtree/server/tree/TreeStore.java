@@ -2,39 +2,44 @@ package io.nomadtree.server.tree;
 
 import com.google.protobuf.ByteString;
 import io.nomadtree.core.NodeId;
-import io.nomadtree.server.proto.LogUpdate;
+import io.nomadtree.server.proto.DeletedRange;
+import io.nomadtree.server.proto.LayoutState;
+import io.nomadtree.server.proto.PartitionUpdate;
+import io.nomadtree.server.proto.PartitionWrite;
 import io.nomadtree.server.proto.ShardWrites;
-import io.nomadtree.server.storage.KeyBuilder;
+import io.nomadtree.server.storage.KeySpace;
 import io.nomadtree.server.storage.KeyValueStore;
 import io.nomadtree.server.storage.RangeCursor;
-import io.nomadtree.server.storage.SortedEntries;
 import io.nomadtree.server.storage.WriteBatch;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableSet;
 import java.util.OptionalLong;
-import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.function.LongPredicate;
+import java.util.function.LongUnaryOperator;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The versioned tree of one shard replica. Each commit appends one record to each partition that it
- * writes. That is all that a replica stores for a small partition, a <em>log</em>: a leader derives
- * the index of nodes, edges and versions when it needs one. For a large partition, each replica
- * stores that index too. The shard's scheduler applies writes; any thread opens readers.
+ * writes, and the records are all that the tree consists of. The leader derives a head and index
+ * segments from them, and logs those later. The shard's scheduler applies writes; any thread opens
+ * readers.
  */
 public final class TreeStore {
   private final KeyValueStore store;
   private final BatchCounter batches;
-  private final IndexedPartitions indexedPartitions;
+  private final DirtyPartitions dirtyPartitions;
   private final ChangeFilter changeFilter;
   private final RecentChanges recentChanges;
-  private final DueLogs dueLogs;
-  private final HotState hotState;
-  private final FieldWriter fieldWriter;
+  private final PartitionCache cache;
+
+  /** Applies the entries that precede the first layout state in the log. */
+  private final @Nullable LegacyApplier legacyApplier;
+
+  private volatile boolean needsMigration;
 
   /**
    * Opens the tree in {@code store}.
@@ -42,34 +47,48 @@ public final class TreeStore {
    * @param clock at least every commit timestamp in {@code store}
    */
   public TreeStore(KeyValueStore store, long clock, TreeCaches caches) {
-    this(store, clock, caches, new DueLogs());
+    this(store, clock, caches, new DirtyPartitions(), LegacyConverter.readState(store));
   }
 
-  private TreeStore(KeyValueStore store, long clock, TreeCaches caches, DueLogs dueLogs) {
+  private TreeStore(
+      KeyValueStore store,
+      long clock,
+      TreeCaches caches,
+      DirtyPartitions dirtyPartitions,
+      @Nullable LayoutState layout) {
     this.store = store;
-    this.dueLogs = dueLogs;
+    this.dirtyPartitions = dirtyPartitions;
+    legacyApplier = layout == null ? new LegacyApplier(store) : null;
+    needsMigration = layout == null || !layout.getIsConverted();
     batches = new BatchCounter(store);
-    long batchNumber = batches.getStartedNumber();
-    indexedPartitions = new IndexedPartitions(store);
+    dirtyPartitions.load(store, batches.getStartedNumber());
     changeFilter = new ChangeFilter(store, clock, caches.getTableSizeShift());
-    recentChanges = new RecentChanges(batchNumber);
-    hotState = new HotState(caches, changeFilter, dueLogs, batchNumber);
-    fieldWriter =
-        new FieldWriter(store, indexedPartitions, batchNumber, caches.getTableSizeShift());
+    recentChanges = new RecentChanges(batches.getStartedNumber());
+    cache = new PartitionCache(store, batches, dirtyPartitions, caches, changeFilter);
   }
 
-  /** Returns the tree's replacement after its keys were written directly. */
+  /** Returns the tree's replacement after its keys were written directly, in earlier batches. */
   public TreeStore reopen(long clock) {
-    return new TreeStore(store, clock, hotState.caches, dueLogs);
+    return reopen(clock, LegacyConverter.readState(store));
+  }
+
+  /** As {@link #reopen(long)}, while a batch stores {@code layout}. */
+  public TreeStore reopen(long clock, @Nullable LayoutState layout) {
+    return new TreeStore(store, clock, cache.caches, dirtyPartitions, layout);
+  }
+
+  /** Returns whether a {@link LegacyConverter} has to finish before any read. Thread-safe. */
+  public boolean needsMigration() {
+    return needsMigration;
   }
 
   public TreeReader openReader() {
     return new TreeReader(openPartitionReader());
   }
 
-  /** Returns whether the partition's index is stored. Thread-safe. */
-  public boolean isIndexed(long placementKey) {
-    return indexedPartitions.contains(placementKey);
+  /** Returns whether the partition's head and rows are in the heap. Thread-safe. */
+  public boolean isResident(long placementKey) {
+    return cache.findLoadedPartition(placementKey) != null;
   }
 
   public RecentChanges getRecentChanges() {
@@ -80,132 +99,147 @@ public final class TreeStore {
     return changeFilter;
   }
 
-  /** Returns the size above which a partition's log should get a stored index. */
-  public int getMaxLogBytes() {
-    return hotState.caches.logLimits.maxLogBytes();
-  }
-
-  public DueLogs getDueLogs() {
-    return dueLogs;
+  /** The result is the same after {@link #reopen}. */
+  public DirtyPartitions getDirtyPartitions() {
+    return dirtyPartitions;
   }
 
   /**
-   * Adds the records and log updates of {@code writes} to {@code batch}. The batch of the previous
-   * call has been written.
+   * Any thread can call it.
+   *
+   * @param isOwned selects the partitions in the shard's range
+   * @param finalTimestamps gives for a partition a timestamp up to which all records are applied
+   */
+  public PartitionCompactor createCompactor(
+      LongPredicate isOwned, LongUnaryOperator finalTimestamps, long horizon) {
+    return new PartitionCompactor(cache, isOwned, finalTimestamps, horizon);
+  }
+
+  /**
+   * Adds the records and partition updates of {@code writes} to {@code batch}. The batch of the
+   * previous call has been written.
    */
   public void apply(ShardWrites writes, WriteBatch batch) {
+    for (DeletedRange range : writes.getDeletedRangesList()) {
+      byte[] firstKey = range.getFirstKey().toByteArray();
+      if (KeySpace.DIRTY_MARKERS.contains(firstKey)) {
+        dirtyPartitions.removeRange(firstKey, range.getEndKey().toByteArray());
+      }
+    }
     if (writes.getPartitionWritesCount()
+            + writes.getPartitionUpdatesCount()
             + writes.getIndexedPartitionWritesCount()
             + writes.getLogUpdatesCount()
         == 0) {
       return;
     }
     long batchNumber = batches.startBatch(batch);
-    writes.getLogUpdatesList().forEach(update -> applyUpdate(update, batchNumber, batch));
-    List<EncodedWrite> logRecords = new ArrayList<>(writes.getPartitionWritesCount());
-    List<EncodedWrite> indexedRecords = new ArrayList<>(0);
-    for (ByteString serialized : writes.getIndexedPartitionWritesList()) {
-      indexedRecords.add(new EncodedWrite(serialized));
-      storeIndex(indexedRecords.getLast().getPlacementKey(), batchNumber, batch);
+    if (legacyApplier != null) {
+      legacyApplier.apply(writes, batch);
+    } else {
+      writes.getPartitionUpdatesList().forEach(update -> applyUpdate(update, batchNumber, batch));
+      // A decision of an earlier release can still be finished after the migration.
+      List<EncodedWrite> records = new ArrayList<>(writes.getPartitionWritesCount());
+      writes.getIndexedPartitionWritesList().forEach(bytes -> records.add(new EncodedWrite(bytes)));
+      writes.getPartitionWritesList().forEach(bytes -> records.add(new EncodedWrite(bytes)));
+      records.forEach(record -> addRecord(record, batchNumber, batch));
+      batch.onWritten(() -> cache.applyRecords(records, batchNumber));
     }
-    List<EncodedWrite> records = new ArrayList<>(writes.getPartitionWritesCount());
-    long byteCount = 0;
-    for (ByteString serialized : writes.getPartitionWritesList()) {
-      records.add(new EncodedWrite(serialized));
-      byteCount += serialized.size();
+    batch.onWritten(() -> batches.finishBatch(batchNumber));
+  }
+
+  /** Adds a key that an entry puts directly, as a restore does, to {@code batch}. */
+  public void applyPut(byte[] key, ByteString value, WriteBatch batch) {
+    if (legacyApplier != null) {
+      legacyApplier.recordPut(key, batch);
+    } else if (KeySpace.RECORDS.contains(key) || KeySpace.DIRTY_MARKERS.contains(key)) {
+      dirtyPartitions.add(TreeKeys.getPlacementKey(key), 0, batches.getStartedNumber(), batch);
+    } else if (LegacyConverter.recordRestoredKey(key, needsMigration, batch)) {
+      needsMigration = true;
     }
-    if (byteCount > LogLimits.DEFAULT_MAX_LOG_BYTES) {
-      listOverfilledPartitions(records).forEach(key -> storeIndex(key, batchNumber, batch));
-    }
-    for (EncodedWrite record : records) {
-      (indexedPartitions.contains(record.getPlacementKey()) ? indexedRecords : logRecords)
-          .add(record);
-    }
-    hotState.apply(logRecords, indexedRecords, batchNumber);
-    addHiddenWrites(logRecords);
-    addHiddenWrites(indexedRecords);
-    logRecords.forEach(record -> putRecord(record, batchNumber, batch));
-    if (!indexedRecords.isEmpty()) {
-      putIndexedRecords(indexedRecords, writes.getIsReplayed(), batchNumber, batch);
+    batch.put(key, value);
+  }
+
+  /** Passes the partition's stored records to {@code action}, in commit order. Thread-safe. */
+  public void forEachRecord(long placementKey, Consumer<EncodedWrite> action) {
+    try (RecordCursor cursor = new RecordCursor(store, placementKey, 0)) {
+      for (EncodedWrite record; (record = cursor.takeRecord()) != null; ) {
+        action.accept(record);
+      }
     }
   }
 
   /**
-   * Returns the partitions for which {@code records} alone are more than a log holds. Those with a
-   * relative write are left out: it needs the versions of an index that the store already has.
-   */
-  private static List<Long> listOverfilledPartitions(List<EncodedWrite> records) {
-    Map<Long, Long> bytesByKey = new TreeMap<>();
-    Set<Long> keysWithRelativeWrites = new HashSet<>();
-    for (EncodedWrite record : records) {
-      bytesByKey.merge(record.getPlacementKey(), (long) record.getSerialized().size(), Long::sum);
-      record.forEachField(
-          field -> {
-            if (field.isRelative()) {
-              keysWithRelativeWrites.add(record.getPlacementKey());
-            }
-          });
-    }
-    bytesByKey.keySet().removeAll(keysWithRelativeWrites);
-    bytesByKey.values().removeIf(byteCount -> byteCount <= LogLimits.DEFAULT_MAX_LOG_BYTES);
-    return List.copyOf(bytesByKey.keySet());
-  }
-
-  /** Call it for each key that an entry puts directly, as a restore does. */
-  public void recordPut(byte[] key, WriteBatch batch) {
-    if (TreeKeys.isIndexKey(key)) {
-      indexedPartitions.add(TreeKeys.getPlacementKey(key), 0, batch);
-    } else if (TreeKeys.isPackKey(key)) {
-      batch.put(TreeKeys.createCheckpointKey(TreeKeys.getPlacementKey(key)), ByteString.EMPTY);
-    }
-  }
-
-  /**
-   * Adds to {@code writes} the next step of pruning the history up to {@code horizon}. Any thread
-   * can call it, once the previous step is applied.
+   * Replaces the partition's stored records up to {@code through}, and drops all that derives from
+   * them. Each replica calls it while it applies the same entry. It reads the whole partition.
    *
-   * @param position where to continue, or empty to start
-   * @return the next position, or null once every partition has been visited
+   * @param rewriter keeps each record's position, nodes and edges
    */
-  public byte @Nullable [] collectGarbage(
-      long horizon, byte[] position, int maxSteps, ShardWrites.Builder writes) {
-    long batchNumber = batches.getWrittenNumber();
-    try (RangeCursor cursor = new RangeCursor(store)) {
-      return new TreeGarbage(
-              store,
-              cursor,
-              key -> indexedPartitions.getIndexingBatch(key) <= batchNumber,
-              hotState.caches.logLimits,
-              horizon,
-              writes)
-          .collect(position, maxSteps);
+  public void rewriteRecords(
+      long placementKey, long through, UnaryOperator<PartitionWrite> rewriter, WriteBatch batch) {
+    long batchNumber = batches.startRewrite(batch);
+    forEachRecord(
+        placementKey,
+        record -> {
+          if (record.getTimestamp() <= through) {
+            rewriteRecord(record, rewriter, batch);
+          }
+        });
+    batch.delete(TreeKeys.createHeadKey(placementKey));
+    byte[] prefix = KeySpace.SEGMENTS.startKey().addLong(placementKey).build();
+    try (RangeCursor cursor = RangeCursor.openWithinPrefix(store)) {
+      for (cursor.seek(prefix); cursor.isWithin(prefix); cursor.next()) {
+        batch.delete(cursor.getKey());
+      }
+    }
+    dirtyPartitions.add(placementKey, 0, batchNumber, batch);
+    batch.onWritten(
+        () -> {
+          cache.removePartition(placementKey);
+          dirtyPartitions.markDue(placementKey);
+          batches.finishBatch(batchNumber);
+        });
+  }
+
+  private static void rewriteRecord(
+      EncodedWrite record, UnaryOperator<PartitionWrite> rewriter, WriteBatch batch) {
+    PartitionWrite original = record.parse();
+    PartitionWrite rewritten = rewriter.apply(original);
+    if (!rewritten.equals(original)) {
+      ByteString serialized = rewritten.toByteString();
+      batch.put(record.createKey(), serialized);
+      // The link of a removed edge has no name.
+      new EncodedWrite(serialized)
+          .forEachEdge(
+              edge -> {
+                if (edge.isLink() && edge.isPresent()) {
+                  edge.putLink(batch);
+                }
+              });
     }
   }
 
   /**
-   * Caches up to {@code maxCount} logs, from {@code firstKey} on. Any thread can call it.
+   * Loads up to {@code maxCount} stored heads, from {@code firstKey} on. Any thread can call it.
    *
    * @return the key to continue with, unless {@code lastKey} is passed or the cache is nearly full
    */
-  public OptionalLong preloadLogs(long firstKey, long lastKey, int maxCount) {
-    // A log has records, or a checkpoint key, or both.
+  public OptionalLong preloadHeads(long firstKey, long lastKey, int maxCount) {
     NavigableSet<Long> keys = new TreeSet<>(Long::compareUnsigned);
     try (RangeCursor cursor = new RangeCursor(store)) {
-      for (KeyBuilder prefix :
-          List.of(TreeKeys.createChangePrefix(), TreeKeys.createCheckpointPrefix())) {
-        TreeKeys.forEachPartition(cursor, prefix.build(), firstKey, maxCount + 1, keys::add);
-      }
+      TreeKeys.forEachPartition(
+          cursor, KeySpace.HEADS.getPrefix(), firstKey, maxCount + 1, keys::add);
     }
     try (PartitionReader reader = openPartitionReader()) {
       int count = 0;
       for (long key : keys.headSet(lastKey, true)) {
-        if (hotState.caches.rows.isNearlyFull()) {
+        if (cache.caches.partitions.isNearlyFull()) {
           break;
         }
         if (count++ == maxCount) {
           return OptionalLong.of(key);
         }
-        reader.getLog(key);
+        reader.getPartition(key);
       }
     }
     return OptionalLong.empty();
@@ -223,71 +257,36 @@ public final class TreeStore {
   }
 
   private PartitionReader openPartitionReader() {
-    hotState.registerReader();
-    return new PartitionReader(store, batches, indexedPartitions, hotState);
+    cache.registerReader();
+    return new PartitionReader(cache);
   }
 
-  private void applyUpdate(LogUpdate update, long batchNumber, WriteBatch batch) {
-    long placementKey = update.getPlacementKey();
-    if (update.getStoresIndex()) {
-      storeIndex(placementKey, batchNumber, batch);
-    } else if (!indexedPartitions.contains(placementKey)) {
-      for (int i = 0; i < update.getPutKeysCount(); i++) {
-        batch.put(update.getPutKeys(i).toByteArray(), update.getPutValues(i));
-      }
-      update.getDeletedKeysList().forEach(key -> batch.delete(key.toByteArray()));
-      if (update.getDeletedKeysCount() > 0) {
-        hotState.recordPacking(placementKey, update.getAddedBytes());
-      }
-    }
-  }
-
-  private void storeIndex(long placementKey, long batchNumber, WriteBatch batch) {
-    if (indexedPartitions.contains(placementKey)) {
+  private void applyUpdate(PartitionUpdate update, long batchNumber, WriteBatch batch) {
+    if (update.getBaseBatchNumber() < batches.getLastRewriteNumber()) {
       return;
     }
-    try (RangeCursor cursor = RangeCursor.openWithinPrefix(store)) {
-      for (SortedEntries.Entry entry :
-          LogContent.read(cursor, placementKey).deriveIndex().getEntries()) {
-        batch.put(entry.key(), entry.value());
-      }
-      for (byte[] prefix :
-          List.of(
-              TreeKeys.createCheckpointKey(placementKey),
-              TreeKeys.createPackPrefix().addLong(placementKey).build())) {
-        for (cursor.seek(prefix); cursor.isWithin(prefix); cursor.next()) {
-          batch.delete(cursor.getKey());
-        }
-      }
+    long placementKey = update.getPlacementKey();
+    batch.put(TreeKeys.createHeadKey(placementKey), update.getHead());
+    for (int i = 0; i < update.getPutKeysCount(); i++) {
+      batch.put(update.getPutKeys(i).toByteArray(), update.getPutValues(i));
     }
-    indexedPartitions.add(placementKey, batchNumber, batch);
-    hotState.removeLog(placementKey, batchNumber);
-  }
-
-  private void addHiddenWrites(List<EncodedWrite> records) {
-    for (EncodedWrite record : records) {
-      if (!record.changesTree()) {
-        changeFilter.addHiddenWrite(record.getPlacementKey(), record.getTimestamp());
+    update.getDeletedKeysList().forEach(key -> batch.delete(key.toByteArray()));
+    boolean isClean =
+        update.getHasSummary()
+            && dirtyPartitions.recordHead(placementKey, update.getHeadBatchNumber(), batch);
+    if (update.getChangesIndex()) {
+      if (!isClean) {
+        // It also outdates an evicted copy of the partition.
+        dirtyPartitions.add(placementKey, 0, batchNumber, batch);
       }
+      batch.onWritten(() -> cache.dropHead(placementKey));
     }
   }
 
-  private void putIndexedRecords(
-      List<EncodedWrite> records, boolean isReplayed, long batchNumber, WriteBatch batch) {
-    List<EncodedFieldWrite> fields = new ArrayList<>();
-    for (EncodedWrite record : records) {
-      IndexDeriver.putStructure(record, batch::put);
-      record.forEachField(fields::add);
-      if (record.changesTree()) {
-        putRecord(record, batchNumber, batch);
-      }
-    }
-    fieldWriter.write(fields, isReplayed, batchNumber, batch);
-  }
-
-  private void putRecord(EncodedWrite record, long batchNumber, WriteBatch batch) {
+  private void addRecord(EncodedWrite record, long batchNumber, WriteBatch batch) {
     long placementKey = record.getPlacementKey();
     batch.put(record.createKey(), record.getSerialized());
+    dirtyPartitions.add(placementKey, record.getTimestamp(), batchNumber, batch);
     record.forEachEdge(
         edge -> {
           if (edge.isLink()) {
@@ -296,11 +295,13 @@ public final class TreeStore {
           }
         });
     if (record.changesTree()) {
-      if (hotState.hasReaders()) {
-        hotState.changeTail.add(record);
+      if (cache.hasReaders()) {
+        cache.changeTail.add(record);
       }
       changeFilter.addChange(placementKey, record.getTimestamp());
       recentChanges.addChange(batchNumber, placementKey, record.getTimestamp());
+    } else {
+      changeFilter.addHiddenWrite(placementKey, record.getTimestamp());
     }
   }
 }

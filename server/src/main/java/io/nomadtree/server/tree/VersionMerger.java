@@ -20,7 +20,7 @@ final class VersionMerger {
 
   /**
    * Returns the versions that {@code writes} add or change, oldest first. A write that already has
-   * its version changes nothing.
+   * its version changes nothing, unless it is relative and has its result.
    *
    * @param stored oldest first: the last version before the first write and all later ones. It can
    *     be empty if the field is as that write's coordinator read it
@@ -45,7 +45,13 @@ final class VersionMerger {
         previous = null;
         later.addFirst(versions.removeLast());
       }
-      if (previous == null || previous.compareTo(write) != 0) {
+      boolean isRepeated = previous != null && previous.compareTo(write) == 0;
+      if (isRepeated && write.isRelative() && !write.needsPreviousValue()) {
+        // A migration has repeated a write whose predecessor it did not find.
+        versions.removeLast();
+        isRepeated = false;
+      }
+      if (!isRepeated) {
         firstChanged = Math.min(firstChanged, versions.size());
         versions.add(write.encodeVersion(previous));
       }

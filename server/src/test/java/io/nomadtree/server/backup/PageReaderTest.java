@@ -58,7 +58,7 @@ class PageReaderTest {
 
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})
-  void backupIsWholeAlthoughLogsArePackedAndIndexedBetweenItsPages(int seed) {
+  void backupIsWholeAlthoughRecordsArePrunedBetweenItsPages(int seed) {
     Random random = new Random(seed);
     LongStream.rangeClosed(1, COMMIT_COUNT + 10).forEach(timestamp -> commit(timestamp, random));
     ReadBackupPage.Builder request =
@@ -67,9 +67,7 @@ class PageReaderTest {
     do {
       horizon = Math.min(COMMIT_COUNT, horizon + random.nextInt(50));
       tree.prune(horizon);
-      if (random.nextInt(4) == 0) {
-        tree.storeIndex(1 + random.nextInt(PARTITION_COUNT));
-      }
+
       BackupResponse.Builder response = PageReader.readPage(store, KeyRange.ALL, request.build());
       restorePage(response.getPage());
       request.setPosition(response.getNextPosition());

@@ -33,6 +33,7 @@ public final class MemoryStore implements KeyValueStore, LogStore {
   private final NavigableMap<byte[], Version> versions = new TreeMap<>(Arrays::compareUnsigned);
   private final Runnable onStep;
   private long cursorStepCount;
+  private long lookupCount;
   private long lastSequence;
   private long flushedSequence;
   private boolean isOpen = true;
@@ -51,8 +52,17 @@ public final class MemoryStore implements KeyValueStore, LogStore {
     return cursorStepCount;
   }
 
+  public long getLookupCount() {
+    return lookupCount;
+  }
+
   @Override
   public byte[] get(byte[] key) {
+    lookupCount++;
+    return findLatestValue(key);
+  }
+
+  private byte[] findLatestValue(byte[] key) {
     checkUsable();
     Version version = versions.get(key);
     return version == null || version.value == null ? null : version.value.clone();
@@ -87,7 +97,7 @@ public final class MemoryStore implements KeyValueStore, LogStore {
     lastSequence++;
     for (int i = 0; i < batch.size(); i++) {
       // On a real store, a later delete would bring the old value back.
-      if (batch.isNew(i) && get(batch.getKey(i)) != null) {
+      if (batch.isNew(i) && findLatestValue(batch.getKey(i)) != null) {
         throw new AssertionError(
             "putNew of the existing key " + HexFormat.of().formatHex(batch.getKey(i)));
       }
@@ -95,6 +105,7 @@ public final class MemoryStore implements KeyValueStore, LogStore {
       versions.compute(
           batch.getKey(i).clone(), (_, previous) -> new Version(lastSequence, value, previous));
     }
+    batch.runCallbacks();
   }
 
   @Override

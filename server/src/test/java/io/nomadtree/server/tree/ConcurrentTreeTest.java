@@ -21,9 +21,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/**
- * Reads a real store from several threads while it is written, checkpointed, pruned and indexed.
- */
+/** Reads a real store from several threads while it is written, folded, merged and pruned. */
 class ConcurrentTreeTest {
   private static final int COMMIT_COUNT = 12_000;
   private static final int COMMITS_PER_PARTITION = 400;
@@ -47,7 +45,7 @@ class ConcurrentTreeTest {
   @ValueSource(longs = {64 << 10, 1 << 20, 64 << 20})
   void readersSeeEachAppliedCommitAndNoNodeWithoutItsFields(
       long cacheBytes, @TempDir Path directory) throws Exception {
-    try (var engine = new FileStorageEngine(directory, 64 << 20, TreeKeys::isBlockKey);
+    try (var engine = new FileStorageEngine(directory, 64 << 20, _ -> false);
         ExecutorService threads = Executors.newCachedThreadPool()) {
       TreeFixture tree = new TreeFixture(engine.openStore("tree"), cacheBytes);
       List<Future<?>> readers =
@@ -78,7 +76,7 @@ class ConcurrentTreeTest {
     tree.apply(record);
     appliedTimestamp.set(timestamp);
     if (timestamp % 10 == 0) {
-      tree.applyDueUpdates(timestamp, 0);
+      tree.compactDuePartitions(timestamp, 0);
     }
     if (timestamp % 70 == 0) {
       tree.prune(timestamp - 20);

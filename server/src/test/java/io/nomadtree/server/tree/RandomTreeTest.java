@@ -2,14 +2,14 @@ package io.nomadtree.server.tree;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.protobuf.ByteString;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Values;
 import io.nomadtree.protocol.Node;
 import io.nomadtree.protocol.OperationKind;
 import io.nomadtree.server.proto.PartitionWrite;
+import io.nomadtree.server.proto.ShardWrites;
 import io.nomadtree.server.simulation.MemoryStore;
-import io.nomadtree.server.storage.WriteBatch;
+import io.nomadtree.server.storage.KeySpace;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -27,7 +27,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * Compares all reads of a partition with a model, while it is checkpointed, pruned, indexed,
+ * Compares all reads of a partition with a model, while it is migrated, folded, pruned, rewritten,
  * evicted and reloaded.
  */
 class RandomTreeTest {
@@ -43,16 +43,22 @@ class RandomTreeTest {
   private long clock;
   private long horizon;
 
+  /** A compaction that has been computed, and is applied some steps later. */
+  private ShardWrites.Builder pendingCompaction;
+
   static IntStream listSeeds() {
-    return IntStream.range(0, 60);
+    return IntStream.range(0, Integer.getInteger("nomadtree.treeSeedCount", 120));
   }
 
   @ParameterizedTest
   @MethodSource("listSeeds")
   void readsAgreeWithTheModel(int seed) {
     random = new Random(seed);
-    tree = new TreeFixture(store, 1L << (13 + seed % 12));
+    tree = new TreeFixture(store, 1L << (10 + seed % 15), seed % 2 == 1);
     insertNode();
+    if (seed % 2 == 1) {
+      writeLegacyTree();
+    }
     for (int step = 0; step < STEP_COUNT; step++) {
       switch (random.nextInt(20)) {
         case 0, 1, 2 -> insertNode();
@@ -60,7 +66,7 @@ class RandomTreeTest {
         case 4 -> renameNode();
         case 5, 6 -> setField();
         case 7, 8, 9 -> addConcurrently();
-        case 10, 11 -> tree.applyDueUpdates(clock, horizon);
+        case 10, 11 -> advanceCompaction(clock);
         case 12 -> runRareStep();
         case 13 -> checkTraversal();
         case 14 -> checkRecords();
@@ -72,21 +78,57 @@ class RandomTreeTest {
     checkTraversal();
   }
 
+  private void advanceCompaction(long finalThrough) {
+    if (pendingCompaction == null) {
+      pendingCompaction =
+          tree.computeCompaction(random.nextBoolean() ? -1 : clock + 1, finalThrough, horizon);
+    } else {
+      finishCompaction();
+    }
+  }
+
+  private void finishCompaction() {
+    if (pendingCompaction != null) {
+      tree.apply(pendingCompaction);
+      pendingCompaction = null;
+    }
+  }
+
   private void runRareStep() {
-    switch (random.nextInt(5)) {
+    switch (random.nextInt(6)) {
       case 0, 1 -> tree.restart();
-      case 2, 3 -> {
+      case 2 -> horizon = random.nextLong(horizon, clock + 1);
+      case 3, 4 -> {
+        finishCompaction();
         horizon = random.nextLong(horizon, clock + 1);
         tree.prune(horizon);
       }
-      default -> {
-        // As a restore does.
-        WriteBatch batch = new WriteBatch();
-        batch.put(TreeKeys.createCheckpointKey(0), ByteString.EMPTY);
-        store.write(batch);
-        tree.restart();
+      default -> tree.rewriteRecords(0, record -> record);
+    }
+  }
+
+  /** Writes records, packs and index keys as data format 5 did, and migrates them. */
+  private void writeLegacyTree() {
+    for (int step = random.nextInt(150); step > 0; step--) {
+      switch (random.nextInt(10)) {
+        case 0, 1 -> insertNode();
+        case 2 -> ensureNode();
+        case 3 -> renameNode();
+        case 4, 5 -> setField();
+        case 6, 7, 8 -> createAdditions(selectCell()).forEach(tree::apply);
+        default -> {
+          if (random.nextInt(12) == 0) {
+            tree.storeIndex(0);
+          } else {
+            horizon = random.nextLong(horizon, clock + 1);
+            tree.apply(LegacyPruning.prunePartition(store, 0, horizon));
+          }
+        }
       }
     }
+    tree.migrate(horizon, random::nextBoolean);
+    assertThat(tree.listKeys(KeySpace.NODES)).isEmpty();
+    assertThat(tree.listKeys(KeySpace.PACKS)).isEmpty();
   }
 
   private PartitionWrite.Builder createRecord() {
@@ -154,29 +196,30 @@ class RandomTreeTest {
     getValues(cell).put(clock, value);
   }
 
-  /** All additions read the same value, and arrive in any order, between other steps. */
-  private void addConcurrently() {
-    Cell cell = selectCell();
-    long finalThrough = clock;
+  /** All additions read the same value, and arrive in any order. */
+  private List<PartitionWrite.Builder> createAdditions(Cell cell) {
     Map.Entry<Long, Long> read = getValues(cell).lastEntry();
     long sum = read == null ? 0 : read.getValue();
     List<PartitionWrite.Builder> records = new ArrayList<>();
-    try (TreeReader reader = tree.openReader()) {
-      for (int count = random.nextInt(1, 9); count > 0; count--) {
-        records.add(createRecord());
-        TreeFixture.addField(records.getLast(), cell, OperationKind.ADD, count)
-            .setBatchNumber(reader.getBatchNumber())
-            .setPreviousValue(
-                read == null ? Values.ABSENT : TreeFixture.createNumber(read.getValue()));
-        sum += count;
-        getValues(cell).put(clock, sum);
-      }
+    for (int count = random.nextInt(1, 9); count > 0; count--) {
+      records.add(createRecord());
+      TreeFixture.addField(records.getLast(), cell, OperationKind.ADD, count)
+          .setPreviousValue(
+              read == null ? Values.ABSENT : TreeFixture.createNumber(read.getValue()));
+      sum += count;
+      getValues(cell).put(clock, sum);
     }
     Collections.shuffle(records, random);
-    for (PartitionWrite.Builder record : records) {
+    return records;
+  }
+
+  private void addConcurrently() {
+    Cell cell = selectCell();
+    long finalThrough = clock;
+    for (PartitionWrite.Builder record : createAdditions(cell)) {
       tree.apply(record);
       switch (random.nextInt(12)) {
-        case 0, 1 -> tree.applyDueUpdates(finalThrough, horizon);
+        case 0, 1 -> advanceCompaction(finalThrough);
         case 2 -> tree.restart();
         case 3, 4, 5 -> checkValue(cell, finalThrough);
         default -> {}

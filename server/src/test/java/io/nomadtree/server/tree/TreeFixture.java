@@ -12,14 +12,16 @@ import io.nomadtree.server.proto.PartitionWrite;
 import io.nomadtree.server.proto.ShardWrites;
 import io.nomadtree.server.proto.StoredWriter;
 import io.nomadtree.server.storage.KeyBuilder;
+import io.nomadtree.server.storage.KeySpace;
 import io.nomadtree.server.storage.KeyValueStore;
 import io.nomadtree.server.storage.RangeCursor;
 import io.nomadtree.server.storage.WriteBatch;
 import java.math.BigDecimal;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.BooleanSupplier;
+import java.util.function.UnaryOperator;
 
 /** A tree with the steps of a leader, and builders of its records. */
 public final class TreeFixture {
@@ -28,21 +30,36 @@ public final class TreeFixture {
   private volatile TreeStore tree;
   private long clock;
 
+  /** Above every record, and above the result of each earlier attempt. */
+  private long nextDueTimestamp = Long.MAX_VALUE / 2;
+
   public TreeFixture(KeyValueStore store, long cacheBytes) {
+    this(store, cacheBytes, false);
+  }
+
+  /** A tree that {@code isLegacy} applies entries as data format 5 did, until {@link #migrate}. */
+  public TreeFixture(KeyValueStore store, long cacheBytes, boolean isLegacy) {
     this.store = store;
     this.cacheBytes = cacheBytes;
     restart();
+    if (!isLegacy) {
+      apply(LegacyConverter.encodeState(true));
+    }
   }
 
-  public void preloadLogs() {
+  public void preloadHeads() {
     for (OptionalLong key = OptionalLong.of(0); key.isPresent(); ) {
-      key = tree.preloadLogs(key.getAsLong(), -1, 1);
+      key = tree.preloadHeads(key.getAsLong(), -1, 1);
     }
   }
 
   public void restart() {
     tree = new TreeStore(store, clock, new TreeCaches(cacheBytes));
-    tree.getDueLogs().setListener(() -> {});
+    tree.getDirtyPartitions().setListener(() -> {});
+  }
+
+  public TreeStore getTree() {
+    return tree;
   }
 
   public TreeReader openReader() {
@@ -56,22 +73,62 @@ public final class TreeFixture {
 
   public void apply(ShardWrites.Builder writes) {
     WriteBatch batch = new WriteBatch();
+    if (writes.hasLayoutState()) {
+      batch.put(KeySpace.LAYOUT.getPrefix(), writes.getLayoutState().toByteString());
+      tree = tree.reopen(clock, writes.getLayoutState());
+    }
     tree.apply(writes.build(), batch);
     for (int i = 0; i < writes.getPutKeysCount(); i++) {
-      batch.put(writes.getPutKeys(i).toByteArray(), writes.getPutValues(i));
-      tree.recordPut(writes.getPutKeys(i).toByteArray(), batch);
+      tree.applyPut(writes.getPutKeys(i).toByteArray(), writes.getPutValues(i), batch);
     }
     writes.getDeletedKeysList().forEach(key -> batch.delete(key.toByteArray()));
     store.write(batch);
   }
 
-  public void applyDueUpdates(long finalThrough, long horizon) {
-    apply(
-        ShardWrites.newBuilder()
-            .addAllLogUpdates(tree.getDueLogs().takeCheckpoints(finalThrough, horizon))
-            .addAllLogUpdates(tree.getDueLogs().takeIndexUpdates()));
+  /** Returns the next entry for the partitions that are due, or dirty since {@code timestamp}. */
+  public ShardWrites.Builder computeCompaction(long timestamp, long finalThrough, long horizon) {
+    PartitionCompactor compactor = tree.createCompactor(_ -> true, _ -> finalThrough, horizon);
+    compactor.compactDirtyPartitions(timestamp, clock);
+    return compactor.finish().toBuilder();
   }
 
+  /** Applies one entry for the partitions that are due. */
+  public void compactDuePartitions(long finalThrough, long horizon) {
+    apply(computeCompaction(-1, finalThrough, horizon));
+  }
+
+  /** Compacts until no partition is dirty or due, and returns the number of entries. */
+  public int compactAll(long horizon) {
+    for (int entryCount = 0; ; entryCount++) {
+      ShardWrites.Builder writes = computeCompaction(nextDueTimestamp++, clock, horizon);
+      if (writes.getPartitionUpdatesCount() == 0) {
+        return entryCount;
+      }
+      apply(writes);
+    }
+  }
+
+  public void rewriteRecords(long placementKey, UnaryOperator<PartitionWrite> rewriter) {
+    WriteBatch batch = new WriteBatch();
+    tree.rewriteRecords(placementKey, clock, rewriter, batch);
+    store.write(batch);
+  }
+
+  /** Converts the tree. A new leader takes over after each entry if {@code isInterrupted}. */
+  public void migrate(long horizon, BooleanSupplier isInterrupted) {
+    apply(LegacyConverter.encodeState(false));
+    LegacyConverter converter = new LegacyConverter(store, horizon);
+    for (ShardWrites.Builder writes; (writes = converter.convertNextKeys()) != null; ) {
+      apply(writes);
+      if (isInterrupted.getAsBoolean()) {
+        restart();
+        converter = new LegacyConverter(store, horizon);
+      }
+    }
+    apply(LegacyConverter.encodeState(true));
+  }
+
+  /** Only for a legacy tree. */
   public void storeIndex(long placementKey) {
     apply(
         ShardWrites.newBuilder()
@@ -81,18 +138,18 @@ public final class TreeFixture {
 
   /** Returns the number of log entries that it took. */
   public int prune(long horizon) {
-    int entryCount = 0;
-    for (byte[] position = {}; position != null; entryCount++) {
-      ShardWrites.Builder writes = ShardWrites.newBuilder();
-      position = tree.collectGarbage(horizon, position, 20, writes);
-      apply(writes);
+    int entryCount = compactAll(0);
+    for (OptionalLong key = OptionalLong.of(0); key.isPresent(); entryCount++) {
+      PartitionCompactor compactor = tree.createCompactor(_ -> true, _ -> clock, horizon);
+      key = compactor.prunePartitions(key.getAsLong(), 20);
+      apply(compactor.finish().toBuilder());
     }
-    return entryCount;
+    return entryCount + compactAll(horizon);
   }
 
-  /** Returns the stored keys that begin with {@code prefix} and a placement key. */
-  List<byte[]> listKeys(KeyBuilder prefix) {
-    byte[] start = Arrays.copyOf(prefix.build(), 1);
+  /** Returns the stored keys of {@code space} that have a placement key. */
+  List<byte[]> listKeys(KeySpace space) {
+    byte[] start = space.getPrefix();
     List<byte[]> keys = new ArrayList<>();
     try (RangeCursor cursor = new RangeCursor(store)) {
       cursor.seek(new KeyBuilder(start).addLong(0).build());

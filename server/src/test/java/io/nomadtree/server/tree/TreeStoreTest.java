@@ -2,6 +2,7 @@ package io.nomadtree.server.tree;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import com.sun.management.ThreadMXBean;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Values;
@@ -9,6 +10,7 @@ import io.nomadtree.protocol.OperationKind;
 import io.nomadtree.server.proto.PartitionWrite;
 import io.nomadtree.server.proto.ShardWrites;
 import io.nomadtree.server.simulation.MemoryStore;
+import io.nomadtree.server.storage.KeySpace;
 import io.nomadtree.server.storage.WriteBatch;
 import java.lang.management.ManagementFactory;
 import java.util.List;
@@ -45,22 +47,15 @@ class TreeStoreTest {
     try (TreeReader reader = tree.openReader()) {
       assertThat(reader.hasBlock(order)).isFalse();
       assertThat(reader.getEdges().findLastHolder(NodeId.ROOT, "order-" + timestamp)).isNull();
-      record
-          .getFieldsBuilder(0)
-          .setPreviousValue(reader.readValue(BALANCE, NodeHistory.LATEST))
-          .setBatchNumber(reader.getBatchNumber());
+      record.getFieldsBuilder(0).setPreviousValue(reader.readValue(BALANCE, NodeHistory.LATEST));
     }
     tree.apply(record);
-    tree.applyDueUpdates(timestamp, 0);
+    tree.compactDuePartitions(timestamp, 0);
   }
 
   /** Each recomputed version is allocated, so the allocation counts that work. */
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void recomputesLaterVersionsOnceForManyEarlierAdditions(boolean isIndexed) {
-    if (isIndexed) {
-      tree.storeIndex(0);
-    }
+  @Test
+  void recomputesLaterVersionsOnceForManyEarlierAdditions() {
     ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
     long initialBytes = threads.getCurrentThreadAllocatedBytes();
 
@@ -78,12 +73,8 @@ class TreeStoreTest {
     assertThat(threads.getCurrentThreadAllocatedBytes() - initialBytes).isLessThan(256L << 20);
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void recomputesLaterVersionsWhenAnAdditionArrivesOutOfOrder(boolean isIndexed) {
-    if (isIndexed) {
-      tree.storeIndex(0);
-    }
+  @Test
+  void recomputesLaterVersionsWhenAnAdditionArrivesOutOfOrder() {
     tree.apply(createAddition(30, 100));
     tree.apply(createAddition(10, 1));
     tree.apply(createAddition(20, 10));
@@ -91,20 +82,7 @@ class TreeStoreTest {
   }
 
   @Test
-  void additionThatWasReadFromALogBuildsOnTheWritesBeforeItsIndexWasStored() {
-    tree.apply(createAddition(10, 1));
-    tree.storeIndex(0);
-    tree.apply(createAddition(20, 10));
-    tree.restart();
-    assertThat(readBalances(10, 20)).containsExactly("1", "11");
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void prunesReplacedVersionsAndKeepsTheOneAtTheHorizon(boolean isIndexed) {
-    if (isIndexed) {
-      tree.storeIndex(0);
-    }
+  void prunesReplacedVersionsAndKeepsTheOneAtTheHorizon() {
     LongStream.of(10, 20, 30, 40).forEach(timestamp -> tree.apply(createAddition(timestamp, 1)));
     tree.prune(35);
     tree.restart();
@@ -112,13 +90,12 @@ class TreeStoreTest {
     assertThat(readBalances(35, 40)).containsExactly("3", "4");
     try (TreeReader reader = tree.openReader()) {
       assertThat(reader.readFieldVersions(BALANCE, NodeHistory.LATEST, 10)).hasSize(2);
-      assertThat(reader.getChangeLog().findFirstChange(0, 0)).isEqualTo(40);
+      assertThat(tree.listKeys(KeySpace.RECORDS)).hasSize(2);
     }
   }
 
   @Test
   void summaryCountsResultsOfRelativeWrites() {
-    tree.storeIndex(0);
     for (long timestamp = 1; timestamp <= 40; timestamp++) {
       PartitionWrite.Builder record = TreeFixture.createRecord(0, timestamp);
       TreeFixture.addField(record, new Cell(NodeId.ROOT, "text" + timestamp), OperationKind.MAX, 0)
@@ -126,7 +103,7 @@ class TreeStoreTest {
           .setPreviousValue(Values.ofText("x".repeat(1 << 20)));
       tree.apply(record);
     }
-
+    tree.compactAll(0);
     try (TreeReader reader = tree.openReader()) {
       assertThat(reader.loadNetChanges(0, 0, 40, false)).isNull();
     }
@@ -146,7 +123,6 @@ class TreeStoreTest {
   private long countStepsOfSecondSummaryLoad(int cacheBytes) {
     int changeCount = 5000;
     TreeFixture busyTree = new TreeFixture(store, cacheBytes);
-    busyTree.storeIndex(0);
     for (long timestamp = 1; timestamp <= changeCount; timestamp++) {
       PartitionWrite.Builder record = TreeFixture.createRecord(0, timestamp);
       TreeFixture.addField(
@@ -162,49 +138,84 @@ class TreeStoreTest {
   }
 
   @Test
-  void pruningStepEndsAfterLargeRecord() {
-    tree.storeIndex(0);
-    for (long timestamp = 1; timestamp <= 8; timestamp++) {
+  void pruningStepEndsAfterItsLimitOfBytes() {
+    for (long timestamp = 1; timestamp <= 16; timestamp++) {
       PartitionWrite.Builder record = TreeFixture.createRecord(0, timestamp);
       TreeFixture.addField(record, BALANCE, OperationKind.SET, 0)
           .setOperand(Values.ofText("x".repeat(1 << 20)));
       tree.apply(record);
     }
+    tree.compactAll(0);
 
-    assertThat(tree.prune(8)).isEqualTo(8);
+    assertThat(tree.prune(16)).isGreaterThanOrEqualTo(4);
+    assertThat(tree.listKeys(KeySpace.RECORDS)).hasSize(1);
   }
 
   @Test
-  void orderInASmallPartitionWritesOneKeyAndIsValidatedWithoutASeek() {
+  void orderWritesOneKeyAndIsValidatedWithoutASeek() {
     applyOrder(1);
     long stepCount = store.getCursorStepCount();
     LongStream.rangeClosed(2, 300).forEach(this::applyOrder);
 
     assertThat(store.getCursorStepCount()).isEqualTo(stepCount);
-    assertThat(tree.listKeys(TreeKeys.createChangePrefix())).hasSize(300);
-    assertThat(tree.listKeys(TreeKeys.createIndexPrefix())).isEmpty();
+    assertThat(tree.listKeys(KeySpace.RECORDS)).hasSize(300);
+    assertThat(tree.listKeys(KeySpace.DIRTY_MARKERS)).hasSize(1);
+    assertThat(tree.listKeys(KeySpace.SEGMENTS)).isEmpty();
   }
 
-  @Test
-  void validationAfterARestartReadsOnlyTheRecordsBehindTheCheckpoint() {
-    LongStream.rangeClosed(1, 300).forEach(this::applyOrder);
+  @ParameterizedTest
+  @ValueSource(ints = {100, 1000})
+  void validationAfterARestartNeedsOneGetAndNoSeek(int orderCount) {
+    LongStream.rangeClosed(1, orderCount).forEach(this::applyOrder);
+    tree.compactAll(0);
     tree.restart();
     long stepCount = store.getCursorStepCount();
-    applyOrder(301);
+    long lookupCount = store.getLookupCount();
 
-    assertThat(store.getCursorStepCount() - stepCount).isLessThanOrEqualTo(33);
-    assertThat(readBalances(301)).containsExactly("301");
-  }
-
-  @Test
-  void validationAfterAPreloadNeedsNoSeek() {
-    LongStream.rangeClosed(1, 100).forEach(this::applyOrder);
-    tree.restart();
-    tree.preloadLogs();
-    long stepCount = store.getCursorStepCount();
-    applyOrder(101);
+    applyOrder(orderCount + 1);
 
     assertThat(store.getCursorStepCount()).isEqualTo(stepCount);
+    assertThat(store.getLookupCount() - lookupCount).isEqualTo(1);
+    assertThat(readBalances(orderCount + 1)).containsExactly(String.valueOf(orderCount + 1));
+  }
+
+  @Test
+  void validationOfADirtyPartitionReadsOnlyTheRecordsBehindItsHead() {
+    LongStream.rangeClosed(1, 300).forEach(this::applyOrder);
+    tree.compactAll(0);
+    LongStream.rangeClosed(301, 310).forEach(this::applyOrder);
+    tree.restart();
+    long stepCount = store.getCursorStepCount();
+
+    applyOrder(311);
+
+    assertThat(store.getCursorStepCount() - stepCount).isEqualTo(11);
+    assertThat(readBalances(311)).containsExactly("311");
+  }
+
+  @Test
+  void validationAfterAPreloadReadsNothing() {
+    LongStream.rangeClosed(1, 100).forEach(this::applyOrder);
+    tree.compactAll(0);
+    tree.restart();
+    tree.preloadHeads();
+    long readCount = store.getCursorStepCount() + store.getLookupCount();
+
+    applyOrder(101);
+
+    assertThat(store.getCursorStepCount() + store.getLookupCount()).isEqualTo(readCount);
+  }
+
+  @Test
+  void recordBetweenTheComputationOfAHeadAndItsEntryKeepsThePartitionDirty() {
+    applyOrder(1);
+    ShardWrites.Builder head = tree.computeCompaction(1, 1, 0);
+    tree.apply(createAddition(2, 10));
+    tree.apply(head);
+    tree.restart();
+
+    assertThat(head.getPartitionUpdatesCount()).isEqualTo(1);
+    assertThat(readBalances(2)).containsExactly("11");
   }
 
   @Test
@@ -223,49 +234,92 @@ class TreeStoreTest {
     assertThat(store.getCursorStepCount()).isEqualTo(stepCount);
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void entryThatOverfillsALogIndexesItAtOnceUnlessItHasARelativeWrite(boolean hasAddition) {
-    applyOrder(1);
-    PartitionWrite.Builder record =
-        hasAddition ? createAddition(2, 10) : TreeFixture.createRecord(0, 2);
-    Cell text = new Cell(NodeId.ROOT, "text");
-    TreeFixture.addField(record, text, OperationKind.SET, 0)
-        .setOperand(Values.ofText("x".repeat(600_000)));
-    tree.apply(record);
-    tree.apply(createAddition(3, 100));
+  @Test
+  void largePartitionHasFewSegmentsAndNoSecondKeyForAnOrder() {
+    LongStream.rangeClosed(1, 20_000).forEach(this::applyOrder);
 
-    assertThat(tree.listKeys(TreeKeys.createMarkerPrefix())).hasSize(hasAddition ? 0 : 1);
-    assertThat(readBalances(1, 3)).containsExactly("1", hasAddition ? "111" : "101");
-    try (TreeReader reader = tree.openReader()) {
-      assertThat(reader.readValue(text, 2).getText()).hasSize(600_000);
+    assertThat(tree.listKeys(KeySpace.RECORDS)).hasSize(20_000);
+    assertThat(tree.listKeys(KeySpace.SEGMENTS)).hasSizeBetween(1, 400);
+    assertThat(PartitionLoader.readHead(store, 0).getSegmentsCount()).isBetween(1, 9);
+    assertThat(readBalances(7, 20_000)).containsExactly("7", "20000");
+  }
+
+  @Test
+  void restoredPartitionIsIndexedInSteps() {
+    TreeFixture restored = new TreeFixture(store, 64 << 10);
+    for (long timestamp = 1; timestamp <= 3000; timestamp++) {
+      restored.apply(createAddition(timestamp, 1));
     }
+
+    assertThat(restored.compactAll(0)).isGreaterThan(5);
+
+    assertThat(restored.listKeys(KeySpace.DIRTY_MARKERS)).isEmpty();
+    tree.restart();
+    assertThat(readBalances(7, 3000)).containsExactly("7", "3000");
   }
 
   @Test
-  void largePartitionGetsAStoredIndex() {
-    LongStream.rangeClosed(1, 4000).forEach(this::applyOrder);
+  void partitionThatWasReadDuringARestoreDoesNotBecomeItsHead() {
+    TreeFixture restored = new TreeFixture(store, 4 << 10);
+    restored.openReader().getHistory(NodeId.ROOT);
+    ByteString record = createAddition(10, 1).build().toByteString();
+    restored.apply(
+        ShardWrites.newBuilder()
+            .addPutKeys(ByteString.copyFrom(new EncodedWrite(record).createKey()))
+            .addPutValues(record));
+    restored.apply(LegacyConverter.encodeState(true));
+    // These evict the partition of the previous tree.
+    for (long key = 1; key <= 20; key++) {
+      restored.getTree().openReader().getHistory(new NodeId(key, 1, 0));
+    }
 
-    assertThat(tree.listKeys(TreeKeys.createMarkerPrefix())).hasSize(1);
-    assertThat(tree.listKeys(TreeKeys.createIndexPrefix())).hasSize(3 * 4000);
-    assertThat(store.get(TreeKeys.createCheckpointKey(0))).isNull();
-    assertThat(readBalances(7, 4000)).containsExactly("7", "4000");
+    restored.compactAll(0);
+
+    tree.restart();
+    assertThat(readBalances(10)).containsExactly("1");
   }
 
   @Test
-  void partitionOfAnEarlierFormatIsFoundByItsIndexKeys() {
-    tree.apply(
+  void rewriteReplacesAValueInSegmentsRowsAndAPendingHead() {
+    LongStream.rangeClosed(1, 600).forEach(this::applyOrder);
+    ShardWrites.Builder pending = tree.computeCompaction(601, 600, 0);
+
+    tree.rewriteRecords(
+        0,
+        record -> {
+          PartitionWrite.Builder doubled = record.toBuilder();
+          doubled.getFieldsBuilder(0).setOperand(TreeFixture.createNumber(2));
+          return doubled.build();
+        });
+    tree.apply(pending);
+
+    assertThat(pending.getPartitionUpdatesCount()).isEqualTo(1);
+    assertThat(tree.listKeys(KeySpace.SEGMENTS)).isEmpty();
+    assertThat(tree.listKeys(KeySpace.HEADS)).isEmpty();
+    assertThat(readBalances(7, 600)).containsExactly("14", "1200");
+  }
+
+  @Test
+  void partitionOfDataFormat3IsFoundByItsIndexKeys() {
+    MemoryStore legacyStore = new MemoryStore();
+    TreeFixture legacy = new TreeFixture(legacyStore, 64 << 20, true);
+    legacy.apply(
         ShardWrites.newBuilder()
             .addIndexedPartitionWrites(createAddition(10, 1).build().toByteString()));
-    tree.prune(10);
+    legacy.apply(LegacyPruning.prunePartition(legacyStore, 0, 10));
     WriteBatch batch = new WriteBatch();
-    tree.listKeys(TreeKeys.createMarkerPrefix()).forEach(batch::delete);
-    store.write(batch);
+    legacy.listKeys(KeySpace.INDEX_MARKERS).forEach(batch::delete);
+    legacyStore.write(batch);
+    legacy.restart();
+    legacy.apply(createAddition(20, 1));
+    legacy.apply(LegacyPruning.prunePartition(legacyStore, 0, 20));
 
-    for (int count = 2; count <= 3; count++) {
-      tree.restart();
-      tree.apply(createAddition(10L * count, 1));
-      assertThat(readBalances(10L * count)).containsExactly(String.valueOf(count));
+    legacy.migrate(20, () -> false);
+
+    legacy.apply(createAddition(30, 1));
+    assertThat(LegacyConverter.wasRootIndexed(legacyStore)).isTrue();
+    try (TreeReader reader = legacy.openReader()) {
+      assertThat(reader.readValue(BALANCE, 30).getDecimal()).isEqualTo("3");
     }
   }
 }

@@ -21,12 +21,11 @@ import io.nomadtree.server.proto.StoredChunk;
 import io.nomadtree.server.proto.TransactionLocation;
 import io.nomadtree.server.retention.RetentionPolicy;
 import io.nomadtree.server.shard.ShardKeys;
-import io.nomadtree.server.shard.ShardState;
 import io.nomadtree.server.simulation.SimulatedNode;
 import io.nomadtree.server.simulation.Simulation;
+import io.nomadtree.server.storage.KeySpace;
 import io.nomadtree.server.storage.KeyValueStore;
 import io.nomadtree.server.storage.WriteBatch;
-import io.nomadtree.server.tree.TreeCaches;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
@@ -94,8 +93,10 @@ class MigrationScriptTest {
     fleet.drain(List.of(office));
     restartNodes();
 
-    ShardState root = new ShardState(openStore(simulation.getNode(1), 1), new TreeCaches(1 << 20));
-    assertThat(root.getTree().isIndexed(NodeId.ROOT.placementKey())).isTrue();
+    KeyValueStore root = openStore(simulation.getNode(1), 1);
+    assertThat(
+            root.estimateBytes(KeySpace.SEGMENTS.getPrefix(), KeySpace.DIRTY_MARKERS.getPrefix()))
+        .isPositive();
     ShardRequest.Builder request =
         ShardRequest.newBuilder()
             .setInspection(

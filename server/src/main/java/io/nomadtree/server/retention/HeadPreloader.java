@@ -6,15 +6,15 @@ import io.nomadtree.server.tree.TreeStore;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Loads a new leader's partitions, in key order and in small steps, while the cache has room. Later
+ * Loads a new leader's heads, in key order and in small steps, while the cache has room. Later
  * syncs then validate without a disk read. Confined to the shard's scheduler.
  */
-public final class LogPreloader {
-  private static final int PARTITIONS_PER_STEP = 32;
+public final class HeadPreloader {
+  private static final int PARTITIONS_PER_STEP = 128;
 
   private final Leadership leadership;
 
-  public LogPreloader(Leadership leadership) {
+  public HeadPreloader(Leadership leadership) {
     this.leadership = leadership;
   }
 
@@ -27,7 +27,7 @@ public final class LogPreloader {
     long lastKey = leadership.getRange().lastKey();
     Futures.onComplete(
         CompletableFuture.supplyAsync(
-            () -> tree.preloadLogs(placementKey, lastKey, PARTITIONS_PER_STEP),
+            () -> tree.preloadHeads(placementKey, lastKey, PARTITIONS_PER_STEP),
             leadership.getEnvironment().getBulkPool()),
         leadership.getExecutor(),
         nextKey -> nextKey.ifPresent(this::continueFrom),

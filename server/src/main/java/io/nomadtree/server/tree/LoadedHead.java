@@ -1,0 +1,137 @@
+package io.nomadtree.server.tree;
+
+import io.nomadtree.server.proto.HeadSummary;
+import io.nomadtree.server.proto.PartitionHead;
+import io.nomadtree.server.proto.StoredSegment;
+import java.util.List;
+
+/**
+ * A {@link PartitionHead} without its rows, extended by the records that followed it. Any thread
+ * reads the segments and the fingerprints. The rest needs the monitor of its {@link Partition}.
+ */
+final class LoadedHead {
+  private static final int FIXED_HEAP_BYTES = 200;
+  private static final int HEAP_BYTES_PER_SEGMENT = 160;
+
+  final List<StoredSegment> segments;
+  final long indexedThrough;
+  final long prunedThrough;
+
+  /** Of the tail. */
+  final Fingerprints fingerprints;
+
+  final RecentRecords recentRecords;
+  private final int segmentHeapBytes;
+  private final long indexBytes;
+  private long through;
+  private long tailBytes;
+  private int tailRecordCount;
+  private long firstFieldWrite;
+  private long lastFieldWrite;
+
+  LoadedHead(PartitionHead stored) {
+    segments = stored.getSegmentsList();
+    indexedThrough = stored.getIndexedThrough();
+    prunedThrough = stored.getPrunedThrough();
+    firstFieldWrite = stored.getFirstFieldWrite();
+    lastFieldWrite = stored.getLastFieldWrite();
+    HeadSummary summary = stored.getSummary();
+    fingerprints = new Fingerprints(summary.getFingerprints());
+    through = Math.max(indexedThrough, summary.getThrough());
+    recentRecords =
+        new RecentRecords(
+            summary.getRecentRecords(),
+            stored.hasSummary() ? summary.getRecentBound() : indexedThrough);
+    tailBytes = summary.getTailBytes();
+    tailRecordCount = summary.getTailRecordCount();
+    int heapBytes = 0;
+    long byteCount = 0;
+    for (StoredSegment segment : segments) {
+      heapBytes += HEAP_BYTES_PER_SEGMENT + segment.getSerializedSize();
+      byteCount += segment.getByteCount();
+    }
+    segmentHeapBytes = heapBytes;
+    indexBytes = byteCount;
+  }
+
+  /** Returns a timestamp up to which it has all records. It lists the later ones. */
+  long getThrough() {
+    return through;
+  }
+
+  /** Returns the size of the entries in the segments. */
+  long getIndexBytes() {
+    return indexBytes;
+  }
+
+  int estimateHeapBytes() {
+    return FIXED_HEAP_BYTES
+        + segmentHeapBytes
+        + fingerprints.getHeapBytes()
+        + recentRecords.getHeapBytes();
+  }
+
+  boolean isFoldDue(TreeLimits limits) {
+    return limits.isFoldDue(tailBytes, tailRecordCount);
+  }
+
+  /** Returns false only if the partition lacks {@code fingerprint}. It reads no directory. */
+  boolean mayContainWithoutRead(int fingerprint) {
+    for (StoredSegment segment : segments) {
+      if (!segment.hasDirectory()
+          || SegmentFilter.mayContain(segment.getDirectory().getFilter(), fingerprint)) {
+        return true;
+      }
+    }
+    return fingerprints.contains(fingerprint);
+  }
+
+  void addRecord(EncodedWrite record) {
+    recentRecords.add(record);
+    fingerprints.addRecord(record);
+    tailBytes += record.getSerialized().size();
+    tailRecordCount++;
+    if (record.hasFields()) {
+      long timestamp = record.getTimestamp();
+      firstFieldWrite =
+          lastFieldWrite <= prunedThrough ? timestamp : Math.min(firstFieldWrite, timestamp);
+      lastFieldWrite = Math.max(lastFieldWrite, timestamp);
+    }
+  }
+
+  /** Returns the stored form without a summary. */
+  PartitionHead.Builder serializeIndex() {
+    return PartitionHead.newBuilder()
+        .addAllSegments(segments)
+        .setIndexedThrough(indexedThrough)
+        .setPrunedThrough(prunedThrough)
+        .setFirstFieldWrite(firstFieldWrite)
+        .setLastFieldWrite(lastFieldWrite);
+  }
+
+  /** Writes the parts of a summary that describe the tail. */
+  void serializeTail(HeadSummary.Builder summary) {
+    summary
+        .setFingerprints(fingerprints.serialize())
+        .setTailBytes(tailBytes)
+        .setTailRecordCount(tailRecordCount);
+  }
+
+  /**
+   * Returns the stored form without rows.
+   *
+   * @param finalThrough it has all records that the partition will ever have up to this timestamp
+   */
+  PartitionHead.Builder serialize(long finalThrough, TreeLimits limits) {
+    through = Math.max(through, finalThrough);
+    recentRecords.trim(through, limits.getRecentRecordCount());
+    PartitionHead.Builder stored = serializeIndex();
+    serializeTail(
+        stored
+            .getSummaryBuilder()
+            .setThrough(through)
+            .setRecentRecords(recentRecords.serialize())
+            .setRecentBound(recentRecords.getBound()));
+    return stored;
+  }
+}

@@ -1,0 +1,172 @@
+package io.nomadtree.server.tree;
+
+import io.nomadtree.server.proto.HeadSummary;
+import io.nomadtree.server.proto.PartitionHead;
+import io.nomadtree.server.proto.PartitionHeadOrBuilder;
+import io.nomadtree.server.proto.PartitionUpdate;
+import io.nomadtree.server.proto.ShardWrites;
+import io.nomadtree.server.storage.KeySpace;
+import io.nomadtree.server.storage.RangeCursor;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.function.LongPredicate;
+import java.util.function.LongUnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Computes one log entry that stores the heads of partitions, folds their tails into segments and
+ * prunes their records. The previous such entry must have been applied. For one use, on any thread.
+ */
+public final class PartitionCompactor {
+  private static final int MAX_ENTRY_BYTES = 1 << 20;
+  private static final int MAX_PARTITION_COUNT = 256;
+
+  /** Pruning rewrites a head and a segment, so it waits until this part of the history expires. */
+  private static final int EXPIRED_PART_DIVISOR = 4;
+
+  /** A tail of this many times the limit is folded before anything is pruned. */
+  private static final int URGENT_TAIL_FACTOR = 4;
+
+  private final PartitionCache cache;
+  private final TreeLimits limits;
+  private final LongPredicate isOwned;
+  private final LongUnaryOperator finalTimestamps;
+  private final long horizon;
+  private final long baseBatchNumber;
+  private final ShardWrites.Builder writes = ShardWrites.newBuilder();
+  private final Set<Long> visitedKeys = new HashSet<>();
+  private final List<Long> unfinishedKeys = new ArrayList<>();
+  private long byteCount;
+
+  /** See {@link TreeStore#createCompactor}. */
+  PartitionCompactor(
+      PartitionCache cache,
+      LongPredicate isOwned,
+      LongUnaryOperator finalTimestamps,
+      long horizon) {
+    this.cache = cache;
+    this.isOwned = isOwned;
+    this.finalTimestamps = finalTimestamps;
+    this.horizon = horizon;
+    limits = cache.caches.limits;
+    baseBatchNumber = cache.batches.getAppliedNumber();
+  }
+
+  /**
+   * Compacts the partitions that are due, or dirty since {@code timestamp}, and returns whether the
+   * entry is full.
+   */
+  public boolean compactDirtyPartitions(long timestamp, long now) {
+    for (DirtyPartitions.Task task;
+        !isFull() && (task = cache.dirtyPartitions.takeTask(timestamp, now)) != null; ) {
+      if (visitedKeys.contains(task.placementKey())) {
+        unfinishedKeys.add(task.placementKey());
+      } else {
+        compactPartition(task.placementKey(), task.evicted());
+      }
+    }
+    return isFull();
+  }
+
+  /**
+   * Prunes the partitions from {@code firstKey} on whose stored heads show expired history.
+   *
+   * @return the key to continue with, unless all heads have been visited
+   */
+  public OptionalLong prunePartitions(long firstKey, int maxHeadCount) {
+    byte[] prefix = KeySpace.HEADS.getPrefix();
+    try (RangeCursor cursor = new RangeCursor(cache.store)) {
+      cursor.seek(TreeKeys.createHeadKey(firstKey));
+      for (int headCount = 0; cursor.isWithin(prefix); cursor.next()) {
+        long placementKey = TreeKeys.getPlacementKey(cursor.getKey());
+        if (isFull() || headCount++ == maxHeadCount) {
+          return OptionalLong.of(placementKey);
+        }
+        if (isPruningDue(cursor.parseValue(PartitionHead.parser()))) {
+          compactPartition(placementKey, null);
+        }
+      }
+    }
+    return OptionalLong.empty();
+  }
+
+  /** Returns the entry's writes. The partitions that need another step become due. */
+  public ShardWrites finish() {
+    unfinishedKeys.forEach(cache.dirtyPartitions::markDue);
+    return writes.build();
+  }
+
+  private boolean isFull() {
+    return byteCount >= MAX_ENTRY_BYTES || visitedKeys.size() == MAX_PARTITION_COUNT;
+  }
+
+  private boolean isPruningDue(PartitionHeadOrBuilder head) {
+    long first = Math.max(head.getFirstFieldWrite(), head.getPrunedThrough() + 1);
+    long last = head.getLastFieldWrite();
+    return first <= last && horizon - first >= (last - first) / EXPIRED_PART_DIVISOR;
+  }
+
+  private void compactPartition(long placementKey, @Nullable Partition evicted) {
+    if (!visitedKeys.add(placementKey) || !isOwned.test(placementKey)) {
+      return;
+    }
+    long finalThrough = finalTimestamps.applyAsLong(placementKey);
+    Partition.Snapshot snapshot = createSnapshot(placementKey, evicted, finalThrough);
+    PartitionHead.Builder head = snapshot.head();
+    PartitionUpdate.Builder update =
+        PartitionUpdate.newBuilder()
+            .setPlacementKey(placementKey)
+            .setBaseBatchNumber(baseBatchNumber)
+            .setHeadBatchNumber(snapshot.batchNumber());
+    // No earlier update of the partition was computed after this batch.
+    IndexUpdater updater = new IndexUpdater(cache, head, update, baseBatchNumber);
+    if (isPruningDue(head) && !isFoldDue(head, URGENT_TAIL_FACTOR)) {
+      updater.prune(Math.min(horizon, finalThrough));
+    } else if (isFoldDue(head, 1)) {
+      updater.fold(finalThrough);
+    }
+    if (update.getChangesIndex()
+        && (!head.hasSummary() || isFoldDue(head, 1) || isPruningDue(head))) {
+      unfinishedKeys.add(placementKey);
+    }
+    if (update.getChangesIndex()
+        || (head.hasSummary() && cache.dirtyPartitions.contains(placementKey))) {
+      PartitionUpdate built =
+          update.setHead(head.build().toByteString()).setHasSummary(head.hasSummary()).build();
+      writes.addPartitionUpdates(built);
+      byteCount += built.getSerializedSize();
+    }
+  }
+
+  private boolean isFoldDue(PartitionHeadOrBuilder head, int factor) {
+    HeadSummary summary = head.getSummary();
+    return head.getHasLongTail()
+        || limits.isFoldDue(summary.getTailBytes() / factor, summary.getTailRecordCount() / factor);
+  }
+
+  private Partition.Snapshot createSnapshot(
+      long placementKey, @Nullable Partition evicted, long finalThrough) {
+    Partition resident = cache.findLoadedPartition(placementKey);
+    Partition known =
+        resident == null && evicted != null && evicted.treeId == cache.treeId ? evicted : resident;
+    Partition.Snapshot snapshot =
+        known == null ? null : known.createSnapshot(finalThrough, horizon);
+    if (snapshot == null) {
+      PartitionHead stored = PartitionLoader.readHead(cache.store, placementKey);
+      if (stored.getHasLongTail()) {
+        // A load would read all of it again for each fold.
+        return new Partition.Snapshot(stored.toBuilder(), 0);
+      }
+    }
+    while (snapshot == null) {
+      Partition partition = cache.getPartition(placementKey);
+      if (cache.loadHead(partition) != null) {
+        snapshot = partition.createSnapshot(finalThrough, horizon);
+      }
+    }
+    return snapshot;
+  }
+}

@@ -1,0 +1,115 @@
+package io.nomadtree.server.tree;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import io.nomadtree.core.FieldRules;
+import io.nomadtree.core.NodeId;
+import io.nomadtree.protocol.Value;
+import io.nomadtree.server.proto.FieldWrite;
+import io.nomadtree.server.proto.PartitionUpdate;
+import io.nomadtree.server.proto.PartitionWrite;
+import io.nomadtree.server.storage.KeyValueStore;
+import io.nomadtree.server.storage.Messages;
+import io.nomadtree.server.storage.RangeCursor;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Removes the field writes that later ones have replaced from a range of a partition's records, and
+ * from the earlier records. The last write of a field stays, and gets its result if it is relative.
+ * A record without other items is deleted. For one use.
+ */
+final class RecordPruner {
+  /** Each field can have its previous write in another record, which is rewritten too. */
+  private static final int MAX_CELL_COUNT = 256;
+
+  private final KeyValueStore store;
+  private final PartitionUpdate.Builder update;
+  private final TreeLimits limits;
+  private final Map<ChangeLog.Position, EncodedWrite> records = new LinkedHashMap<>();
+  private final Set<Cell> cells = new LinkedHashSet<>();
+  private final Map<Cell, EncodedVersion> lastVersions = new HashMap<>();
+  private long byteCount;
+
+  RecordPruner(KeyValueStore store, PartitionUpdate.Builder update, TreeLimits limits) {
+    this.store = store;
+    this.update = update;
+    this.limits = limits;
+  }
+
+  /**
+   * Adds the next record of the range, and returns whether the range should end with its commit.
+   */
+  boolean addRecord(EncodedWrite record) {
+    if (record.hasFields()) {
+      records.put(record.getPosition(), record);
+      record.forEachField(write -> cells.add(write.getCell()));
+    }
+    byteCount += record.getSerialized().size();
+    return byteCount >= limits.getStepBytes() || cells.size() >= MAX_CELL_COUNT;
+  }
+
+  /**
+   * Adds the changed records of the range {@code (from, through]} to the update.
+   *
+   * @param indexOpener opens the index entries with a fingerprint, up to {@code through} at least
+   */
+  void prune(IntFunction<RangeCursor> indexOpener, long from, long through) {
+    for (Cell cell : cells) {
+      RangeCursor index = indexOpener.apply(Fingerprints.ofModifiedBlock(cell.node()));
+      lastVersions.put(cell, Objects.requireNonNull(findVersion(index, cell, through)));
+      EncodedVersion previous = findVersion(index, cell, from);
+      if (previous != null) {
+        records.computeIfAbsent(
+            previous.getRecordPosition(),
+            position -> ChangeLog.loadRecord(store, update.getPlacementKey(), position));
+      }
+    }
+    records.values().forEach(this::rewriteRecord);
+  }
+
+  private static @Nullable EncodedVersion findVersion(
+      RangeCursor index, Cell cell, long timestamp) {
+    byte[] prefix = TreeKeys.createVersionsPrefix(cell);
+    index.seek(TreeKeys.getVersionBound(prefix, timestamp));
+    return index.isWithin(prefix)
+        ? new EncodedVersion(UnsafeByteOperations.unsafeWrap(index.getValue()))
+        : null;
+  }
+
+  private void rewriteRecord(EncodedWrite record) {
+    PartitionWrite original = record.parse();
+    PartitionWrite.Builder pruned = original.toBuilder().clearFields();
+    for (FieldWrite write : original.getFieldsList()) {
+      EncodedVersion last =
+          lastVersions.get(new Cell(NodeId.of(write.getNode()), write.getField()));
+      if (last == null) {
+        pruned.addFields(write);
+      } else if (last.compareTo(record.getTimestamp(), write.getOperationIndex()) == 0
+          && last.getRecordPosition().equals(record.getPosition())) {
+        pruned.addFields(
+            FieldRules.isRelative(write.getKind())
+                ? write.toBuilder()
+                    .clearPreviousValue()
+                    .setResult(Messages.parse(Value.parser(), last.getValue()))
+                    .build()
+                : write);
+      }
+    }
+    if (pruned.getFieldsList().equals(original.getFieldsList())) {
+      return;
+    }
+    ByteString key = UnsafeByteOperations.unsafeWrap(record.createKey());
+    if (pruned.getFieldsCount() == 0 && record.hasOnlyFields()) {
+      update.addDeletedKeys(key);
+    } else {
+      update.addPutKeys(key).addPutValues(pruned.build().toByteString());
+    }
+  }
+}
