@@ -49,6 +49,7 @@ the [manual](../README.md#documentation) describes today's. [bugs/](bugs) has th
 - [Moving replicas, and the cluster map](membership.md)
 - [Splitting a shard](shard-splits.md)
 - [Keeping the load balancer, and stopping its needless transfers](load-balancer.md)
+- [Failover in under a second](failover.md)
 - [Moving leaderships off a slow disk](slow-disk.md)
 - [Relaying around a failed link](link-relay.md)
 - [Syncing while a shard outside the scope is dead](dead-shards.md)

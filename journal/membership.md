@@ -100,3 +100,6 @@ Two failed nodes in the copyset of the root or the price list stalled 65 to 100%
 
 A shared shard is outside the copysets' statistics and the replica counts, as the metadata group is. Otherwise its replicas would connect the sets, and the balancing would dissolve them.
 Three replicas in the home set and two elsewhere would need one move less, but would not survive the loss of that set. The cost of the second follower for a commit was not measured.
+
+The root's leader first listed its children also during a restore. Seed 2 of `ArchiveScenario` then restored a tree that lacked a node of the root's partition, and passed without that read.
+A restore ends by replacing the tree's caches, and assumes that nothing has read them; `LogPreloader` waits for the same reason.

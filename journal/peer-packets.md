@@ -67,3 +67,10 @@ reduced that to 2, but cost extra moves in growth, and was dropped.
 traced, a group of two had moved. Both nodes of its first configuration then got an empty or old disk, with an old map, within a
 second, and founded the group again. No node that they asked knew better. The manual states this limit. Removing it would take a map that a
 majority of all nodes confirms before such a replica starts. That was not built.
+
+## Quiet groups
+
+At 48 nodes and 50 syncs/s, a sync still took 116 Raft messages. Each of its entries woke a group for a second, which is 40 heartbeats and acks. A group is now idle after two ticks, the list of idle
+groups carries the commit index, and a follower that owes no ack gets a heartbeat only after 200 ms. `IdleGroupTest` counts under 4.5 messages for a sparse entry.
+
+MicroRaft's ring buffer had 34,000 slots, or 137 KB for each replica, and kept 4 MiB of committed entries. It now has 5,200, and each tick evicts what the followers have.

@@ -1,4 +1,4 @@
-/** A killed node, on a cluster of this file's own. */
+/** Killed and paused nodes, on clusters of this file's own. */
 import { readFile } from "node:fs/promises";
 import { join } from "node:path";
 import { expect, test } from "vitest";
@@ -38,4 +38,36 @@ test("skips no change if the leader is killed during a download", async () => {
 
   expect(isKilled).toBe(true);
   expect(listNodes(rep, top)).toEqual(listNodes(office, top));
+});
+
+test("leaves a paused node once another node reports its failure", async () => {
+  const cluster = await startOwnCluster();
+  const { openRep, acme } = await createTree(cluster);
+  const description = await readFile(join(cluster.directory, "cluster.json"), "utf8");
+  const { nodes } = JSON.parse(description) as { nodes: { url: string; pid: number }[] };
+  const answers: string[] = [];
+  let pausesNode = false;
+  let pausedPid: number | undefined;
+  const rep = await openRep({
+    fetch: async (url, init) => {
+      if (pausesNode && pausedPid === undefined) {
+        pausedPid = nodes.find((node) => (url as string).startsWith(node.url))?.pid;
+        process.kill(pausedPid ?? NaN, "SIGSTOP");
+      }
+      const response = await fetch(url, init);
+      if (pausesNode && (url as string).includes("/peer-failure")) {
+        answers.push(await response.clone().text());
+      }
+      return response;
+    },
+  });
+
+  pausesNode = true;
+  try {
+    await commitTransaction(rep, (tx) => tx.add(acme, "total", 1));
+  } finally {
+    process.kill(pausedPid ?? NaN, "SIGCONT");
+  }
+
+  expect(answers).toEqual(["failed\n"]);
 });

@@ -11,12 +11,18 @@ import { decodeErrorCode } from "../wire/verdict-codec.js";
 
 const PROTOBUF_TYPE = "application/x-protobuf";
 const MAX_TIMER_DELAY_MILLIS = 250;
+/** The nodes need as long to notice a failure. */
+const FAILURE_PROBE_DELAY_MILLIS = 400;
 
 type BodyParts = AsyncGenerator<Uint8Array<ArrayBuffer>, void>;
 
 /** The destination of one request. */
 export interface Call {
   readonly url: string;
+  /** The node that a retry would use, if it may be asked whether this one has failed. */
+  readonly nextUrl?: string | undefined;
+  /** Aborts once that node has reported the failure. */
+  readonly failureSignal?: AbortSignal;
   readonly token: string;
   /** From `drawTokenNumber`. */
   readonly tokenNumber: number;
@@ -110,6 +116,43 @@ export async function isNodeReachable({
     .finally(() => clearTimeout(timer));
 }
 
+/**
+ * If a sync is slow, this asks the next node whether the sync's node has failed, so that the sync
+ * ends long before its idle timeout. It asks at most once, and not over a link known to be slow.
+ */
+export function watchForFailure(call: Call): { signal: AbortSignal; stop: () => void } {
+  const failure = new AbortController();
+  const stopped = new AbortController();
+  const probe = async (nextUrl: string, address: string) => {
+    const url = joinUrl(nextUrl, `/peer-failure?address=${encodeURIComponent(address)}`);
+    const { parts } = await fetchReply(call.fetch, { url, init: {} }, stopped.signal);
+    if (new TextDecoder().decode(await joinParts(parts)) === "failed\n") {
+      failure.abort();
+    }
+  };
+  const timer = setTimeout(() => {
+    const address = findAddress(call.url);
+    if (call.nextUrl !== undefined && address !== undefined && call.uploadMillis === 0) {
+      // Without an answer, the sync goes on until its own timeout.
+      probe(call.nextUrl, address).catch(() => undefined);
+    }
+  }, FAILURE_PROBE_DELAY_MILLIS);
+  const stop = () => {
+    clearTimeout(timer);
+    stopped.abort();
+  };
+  return { signal: failure.signal, stop };
+}
+
+/** Returns "host:port", or undefined for a relative or invalid URL. */
+export function findAddress(text: string): string | undefined {
+  if (!URL.canParse(text)) {
+    return undefined;
+  }
+  const { hostname, port, protocol } = new URL(text);
+  return `${hostname.replace(/^\[|\]$/g, "")}:${port || (protocol === "https:" ? 443 : 80)}`;
+}
+
 async function* streamBody(call: Call, path: string, body: Uint8Array) {
   const request = createRequest(call, path, body);
   const controller = new AbortController();
@@ -121,6 +164,9 @@ async function* streamBody(call: Call, path: string, body: Uint8Array) {
     try {
       return await waitUnlessAborted(promise, controller.signal);
     } catch (error) {
+      if (call.failureSignal?.aborted) {
+        throw new LinkError("the next node reports that this one has failed");
+      }
       const isTimeout = controller.signal.aborted;
       const message = isTimeout ? `the node was silent for ${timeoutMillis} ms` : getReason(error);
       throw new LinkError(message, { isTimeout, hasNodeAnswered });
@@ -130,6 +176,7 @@ async function* streamBody(call: Call, path: string, body: Uint8Array) {
   };
   call.signal.throwIfAborted();
   call.signal.addEventListener("abort", abort);
+  call.failureSignal?.addEventListener("abort", abort);
   try {
     const { response, parts } = await waitForNode(
       fetchReply(call.fetch, request, controller.signal),

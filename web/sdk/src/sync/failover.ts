@@ -166,6 +166,11 @@ export class Failover {
     const doublingCount = Math.floor(this.timeoutCount / urls.length);
     return {
       url,
+      // After a failure, the cause is more probably the link or an overload.
+      nextUrl:
+        urls.length > 1 && this.#failureCount === 0 && this.timeoutCount < urls.length
+          ? urls[(urlIndex + computeStride(urls.length)) % urls.length]
+          : undefined,
       tokenNumber: drawTokenNumber(),
       token: await this.#getToken(signal),
       idleTimeoutMillis:

@@ -1,3 +1,4 @@
+import { findAddress } from "./connection.js";
 import type { Endpoint } from "./failover.js";
 
 /** After a failure has led to another node, an unreachable home costs one attempt in this time. */
@@ -28,13 +29,4 @@ export class HomeRouter {
       endpoint.urlIndex = index;
     }
   }
-}
-
-/** Returns "host:port", or undefined for a relative or invalid URL. */
-function findAddress(text: string): string | undefined {
-  if (!URL.canParse(text)) {
-    return undefined;
-  }
-  const { hostname, port, protocol } = new URL(text);
-  return `${hostname.replace(/^\[|\]$/g, "")}:${port || (protocol === "https:" ? 443 : 80)}`;
 }

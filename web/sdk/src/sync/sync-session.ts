@@ -19,6 +19,7 @@ import {
   sendRequest,
   ServerError,
   streamFrames,
+  watchForFailure,
   type Call,
 } from "./connection.js";
 import type { Failover } from "./failover.js";
@@ -163,7 +164,9 @@ export class SyncSession {
   async #exchangeFrames(call: Call, upload: Upload): Promise<boolean> {
     const body = encodeUpload(upload, this.#oversizedId);
     const stream = new SyncStream(upload, this.state, this.verdicts);
-    const syncCall = { ...call, uploadMillis: this.#link.getUploadMillis(body.length) };
+    const uploadMillis = this.#link.getUploadMillis(body.length);
+    const watch = watchForFailure({ ...call, uploadMillis });
+    const syncCall = { ...call, uploadMillis, failureSignal: watch.signal };
     const startMillis = performance.now();
     const getElapsedMillis = () => performance.now() - startMillis;
     let lastFrame: api.SyncFrame | undefined;
@@ -181,6 +184,10 @@ export class SyncSession {
           throw new ServerError(kind.value, QUEUE_TIMEOUT_DELAY_MILLIS);
         }
         lastFrame = frame;
+        // A queue is a sign of overload, to which a probe would add.
+        if (frame.queued) {
+          watch.stop();
+        }
         syncCall.idleTimeoutMillis = call.idleTimeoutMillis + (frame.queued?.nextFrameMillis ?? 0);
         const assembled = this.#assembler.processFrame(frame);
         if (!assembled) {
@@ -229,6 +236,8 @@ export class SyncSession {
         }
       }
       throw error;
+    } finally {
+      watch.stop();
     }
     this.failover.recordReplyEnd(getElapsedMillis());
     return true;

@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param uploadMillis added to {@code idleTimeoutMillis} until the reply begins, because a request
  *     that is still draining from the link's buffers looks like silence
  * @param nextUrl the node that a retry would use, or null. The request may fail early with a {@link
- *     java.net.ConnectException} if that node accepts a connection sooner
+ *     java.net.ConnectException} if that node accepts a connection sooner, and a sync also if that
+ *     node reports the failure of this one
  */
 public record Call(
     String url,

@@ -34,6 +34,10 @@ final class CallSocket implements Interceptor {
     return response;
   }
 
+  boolean isConnected() {
+    return isConnected;
+  }
+
   /** Returns a {@link ConnectException} if the request was not sent, or else {@code failure}. */
   IOException classifyFailure(IOException failure) {
     if (isConnected || failure instanceof ConnectException) {

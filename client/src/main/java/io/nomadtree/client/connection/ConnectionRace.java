@@ -6,9 +6,6 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Proxy;
-import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
@@ -27,11 +24,6 @@ final class ConnectionRace extends EventListener {
 
   /** The kernel accepts a TCP connection at once, but a busy node can delay the TLS handshake. */
   private static final long HANDSHAKE_DELAY_MILLIS = 500;
-
-  private static final Executor PROBE_POOL =
-      Executors.newCachedThreadPool(ConnectionRace::createThread);
-  private static final ScheduledExecutorService TIMER =
-      Executors.newSingleThreadScheduledExecutor(ConnectionRace::createThread);
 
   private enum Stage {
     IDLE,
@@ -98,7 +90,7 @@ final class ConnectionRace extends EventListener {
       long delayMillis =
           Math.max(MIN_DELAY_MILLIS, Math.min(2 * roundTripMillis.get(), MAX_DELAY_MILLIS));
       ScheduledFuture<?> unused =
-          TIMER.schedule(
+          ProbeThreads.TIMER.schedule(
               () -> startProbeIfLate(next, call), delayMillis + extraDelayMillis, MILLISECONDS);
     }
   }
@@ -107,7 +99,7 @@ final class ConnectionRace extends EventListener {
     if (stage == lateStage && probe == null) {
       okhttp3.Call created = probeFactory.get();
       probe = created;
-      PROBE_POOL.execute(() -> runProbe(created, call));
+      ProbeThreads.POOL.execute(() -> runProbe(created, call));
     }
   }
 
@@ -128,11 +120,5 @@ final class ConnectionRace extends EventListener {
       stage = Stage.LOST;
     }
     call.cancel();
-  }
-
-  private static Thread createThread(Runnable task) {
-    Thread thread = new Thread(task, "nomadtree-connect");
-    thread.setDaemon(true);
-    return thread;
   }
 }

@@ -109,7 +109,9 @@ public final class OkHttpConnection implements Connection {
         request.toBuilder()
             .setTimeoutMillis((int) Math.min(call.timeoutMillis(), Integer.MAX_VALUE))
             .build();
-    try (Response response = execute(createCall(call, "/v1/sync", timedRequest))) {
+    okhttp3.Call httpCall = createCall(call, "/v1/sync", timedRequest);
+    FailureWatch watch = startFailureWatch(call, httpCall);
+    try (Response response = execute(httpCall)) {
       CallSocket.setReadTimeout(response, call.idleTimeoutMillis());
       readStream(
           response,
@@ -117,9 +119,39 @@ public final class OkHttpConnection implements Connection {
           frame -> {
             long announcedMillis = Integer.toUnsignedLong(frame.getQueued().getNextFrameMillis());
             CallSocket.setReadTimeout(response, call.idleTimeoutMillis() + announcedMillis);
+            // A queue is a sign of overload, to which a probe would add.
+            if (frame.hasQueued()) {
+              watch.close();
+            }
             frameConsumer.accept(frame);
           });
+    } catch (IOException e) {
+      throw watch.hasNodeFailed()
+          ? new IOException("the next node reports that this one has failed", e)
+          : e;
+    } finally {
+      watch.close();
     }
+  }
+
+  /** A link that is known to be slow gets no probes. */
+  private FailureWatch startFailureWatch(Call call, okhttp3.Call httpCall) {
+    CallSocket socket = Objects.requireNonNull(httpCall.request().tag(CallSocket.class));
+    FailureWatch watch = new FailureWatch(httpCall, socket::isConnected);
+    HttpUrl url = httpCall.request().url();
+    HttpUrl nextUrl = call.nextUrl() == null ? null : HttpUrl.parse(call.nextUrl());
+    if (nextUrl != null
+        && call.idleTimeoutMillis() + call.uploadMillis() <= Failover.MIN_IDLE_TIMEOUT_MILLIS) {
+      watch.start(
+          () ->
+              createProbe(
+                  nextUrl
+                      .newBuilder()
+                      .addPathSegment("peer-failure")
+                      .addQueryParameter("address", url.host() + ":" + url.port())),
+          FailureWatch.DELAY_MILLIS + 2 * roundTripMillis.get());
+    }
+    return watch;
   }
 
   @Override
@@ -177,7 +209,9 @@ public final class OkHttpConnection implements Connection {
         Math.min(call.idleTimeoutMillis() + call.uploadMillis(), Integer.MAX_VALUE);
     HttpUrl nextUrl = call.nextUrl() == null ? null : HttpUrl.parse(call.nextUrl());
     if (nextUrl != null) {
-      ConnectionRace race = new ConnectionRace(() -> createProbe(nextUrl), roundTripMillis);
+      ConnectionRace race =
+          new ConnectionRace(
+              () -> createProbe(nextUrl.newBuilder().addPathSegment("health")), roundTripMillis);
       builder.eventListener(race);
       request.tag(ConnectionRace.class, race);
     }
@@ -190,9 +224,8 @@ public final class OkHttpConnection implements Connection {
         .newCall(request.build());
   }
 
-  private okhttp3.Call createProbe(HttpUrl baseUrl) {
-    return client.newCall(
-        new Request.Builder().url(baseUrl.newBuilder().addPathSegment("health").build()).build());
+  private okhttp3.Call createProbe(HttpUrl.Builder url) {
+    return client.newCall(new Request.Builder().url(url.build()).build());
   }
 
   /** Returns a successful binary response, which the caller closes. */

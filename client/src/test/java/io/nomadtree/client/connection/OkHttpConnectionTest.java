@@ -1,5 +1,6 @@
 package io.nomadtree.client.connection;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -26,6 +27,8 @@ import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -217,6 +220,38 @@ class OkHttpConnectionTest {
           .isInstanceOf(IOException.class)
           .hasMessageNotContaining("the next node");
     }
+  }
+
+  @Test
+  void endsASyncOnlyIfTheNextNodeReportsTheFailureOfItsNode() {
+    server.createContext("/v1/sync", exchange -> startReply(exchange, 200).flush());
+    Queue<String> answers = new ConcurrentLinkedQueue<>(List.of("failed\n", "unknown\n"));
+    List<String> queries = new CopyOnWriteArrayList<>();
+    server.createContext(
+        "/peer-failure",
+        exchange -> {
+          queries.add(exchange.getRequestURI().getQuery());
+          try (OutputStream body = startReply(exchange, 200)) {
+            body.write(answers.remove().getBytes(UTF_8));
+          }
+        });
+    String address = "127.0.0.1:" + server.getAddress().getPort();
+    long idleMillis = Failover.MIN_IDLE_TIMEOUT_MILLIS;
+    Call call =
+        new Call(
+            "http://" + address,
+            "token",
+            LONG_TIMEOUT_MILLIS,
+            idleMillis,
+            idleMillis,
+            0,
+            "http://" + address);
+
+    assertThatThrownBy(() -> connection.sync(call, REQUEST, frames::add))
+        .hasMessage("the next node reports that this one has failed");
+    assertThatThrownBy(() -> connection.sync(call, REQUEST, frames::add))
+        .isInstanceOf(InterruptedIOException.class);
+    assertThat(queries).containsExactly("address=" + address, "address=" + address);
   }
 
   private static Call createCall(String url, String nextUrl) {

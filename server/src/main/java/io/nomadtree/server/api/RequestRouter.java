@@ -15,7 +15,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
-/** Dispatches requests by method and path, and answers the two probes. Thread-safe. */
+/** Dispatches requests by method and path, and answers the probes. Thread-safe. */
 final class RequestRouter {
   private static final Principal PROBE_PRINCIPAL = Principal.createAdministrator("readiness-probe");
 
@@ -62,6 +62,8 @@ final class RequestRouter {
               .whenCompleteAsync(
                   (status, failure) -> answerProbe(call, failure == null && isReady(status)),
                   call.getEventLoop());
+    } else if (isGet && path.equals(PeerFailureProbe.PATH)) {
+      PeerFailureProbe.handleRequest(call, routes.failureDetector());
     } else if (isGet && path.equals("/openapi.json")) {
       call.setResponseHeader(HttpHeaderNames.CONTENT_TYPE, BodyFormat.JSON.getMediaType())
           .sendResponse(ByteString.copyFromUtf8(description.getDocument()));

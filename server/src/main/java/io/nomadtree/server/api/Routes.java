@@ -11,4 +11,5 @@ public record Routes(
     List<Endpoint<?>> endpoints,
     List<JsonEndpoint> jsonEndpoints,
     WatchHandler watchHandler,
+    PeerFailureProbe.Detector failureDetector,
     CorsPolicy cors) {}

@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  * methods one after the other.
  */
 final class SyncPermits {
+  /** Before a device would ask another node whether this one has failed. */
+  private static final long FIRST_STATUS_MILLIS = 150;
+
   private static final long MIN_STATUS_INTERVAL_MILLIS = 900;
 
   /** Keeps the frames of a whole queue at a few hundred a second, whatever its length. */
@@ -157,7 +160,7 @@ final class SyncPermits {
     }
 
     void start() {
-      scheduleStatus(MIN_STATUS_INTERVAL_MILLIS);
+      scheduleStatus(FIRST_STATUS_MILLIS);
       var _ = permit.getGrant().thenRunAsync(() -> end(null), eventLoop);
       var _ = replyCompletion.whenComplete((_, failure) -> end(failure));
     }

@@ -41,6 +41,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -195,6 +196,8 @@ final class Node implements AutoCloseable {
                     new BackOffice(service, service.getReadServices(), service.getArchiveGate())
                         .listEndpoints(),
                     watches::watch,
+                    address ->
+                        createFailureCheck(service.getTopology().getMap(), replication, address),
                     new CorsPolicy(configuration.allowedOrigins())),
                 new TokenVerifier(
                     key,
@@ -211,6 +214,7 @@ final class Node implements AutoCloseable {
     api.getMetrics().addDegradation(replication::getLogLatencyMillis, transport::countRelayedPeers);
     api.getMetrics().addArchive(service.getArchiveGate());
     api.getMetrics().addPageCache(service.getReadServices().pages());
+    api.getMetrics().addTraffic(service.getTopology()::countCalls, connections::getMessageCount);
     monitor.start(api.getMetrics().getApi());
     api.listen(new InetSocketAddress(listenAddress, member.apiPort()), tls);
     shutdownSteps.add(() -> api.drainRequests(DRAIN_TIMEOUT));
@@ -218,6 +222,17 @@ final class Node implements AutoCloseable {
     if (certificates != null) {
       monitorCertificates(certificates, connections, api);
     }
+  }
+
+  private static BooleanSupplier createFailureCheck(
+      ClusterMap map, RaftReplication replication, String address) {
+    for (ClusterNode peer : map.getNodesList()) {
+      if (peer.getState() != ClusterNode.State.REMOVED
+          && address.equalsIgnoreCase(peer.getHost() + ":" + peer.getApiPort())) {
+        return () -> replication.watchPeer(peer.getId());
+      }
+    }
+    return () -> false;
   }
 
   private void monitorCertificates(CertificateMonitor monitor, TcpTransport peers, ApiServer api) {

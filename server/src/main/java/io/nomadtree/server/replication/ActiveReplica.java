@@ -24,7 +24,7 @@ final class ActiveReplica {
   private static final Logger LOGGER = LoggerFactory.getLogger(ActiveReplica.class);
 
   /** A leader without requests becomes idle after this many ticks. */
-  private static final int QUIET_TICK_COUNT = 10;
+  private static final int QUIET_TICK_COUNT = 2;
 
   private final ReplicaContext context;
   private final Scheduler scheduler;
@@ -183,6 +183,7 @@ final class ActiveReplica {
     }
     if (driver != null) {
       applyCommittedEntries(driver);
+      driver.evictSentEntries();
     }
     if (idlePeriod == null) {
       rejoin.sendRequests(getLeaderNodeId() != 0);
@@ -197,10 +198,11 @@ final class ActiveReplica {
   }
 
   private void tickDriver(RaftDriver raft) {
-    raft.tick();
     quietTickCount = Math.min(quietTickCount + 1, QUIET_TICK_COUNT);
     if (quietTickCount == QUIET_TICK_COUNT && raft.getLeaderTerm() != 0 && canLeaderIdle()) {
       beginIdlePeriod(raft, raft.getFollowers().stream().map(FollowerTracker::getNodeId).toList());
+    } else {
+      raft.tick();
     }
   }
 
@@ -208,7 +210,7 @@ final class ActiveReplica {
   void followIdleLeader(int leaderNodeId, IdleGroup group) {
     if (driver != null && leaderNodeId == getLeaderNodeId() && group.getTerm() == log.getTerm()) {
       endIdlePeriod();
-      driver.recordLeaderHeartbeat();
+      driver.recordLeaderHeartbeat(LogPositions.of(group.getTerm(), group.getLastIndex()));
       applyCommittedEntries(driver);
       if (isLogApplied() && rejoin.isCaughtUp() && log.getCommitIndex() == group.getLastIndex()) {
         beginIdlePeriod(driver, List.of(leaderNodeId));

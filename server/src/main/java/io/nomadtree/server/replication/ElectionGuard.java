@@ -2,7 +2,12 @@ package io.nomadtree.server.replication;
 
 import io.microraft.RaftRole;
 import io.microraft.impl.RaftNodeImpl;
+import io.microraft.model.log.BaseLogEntry;
+import io.nomadtree.server.replication.proto.LogPosition;
 import io.nomadtree.server.replication.proto.ReplicaMessage;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 
 /**
  * Decides when MicroRaft may vote and campaign, by filtering its messages, and speeds up its
@@ -12,11 +17,21 @@ final class ElectionGuard {
   /** How long other members leave the first election to the preferred leader. */
   private static final long INITIAL_CAMPAIGN_DELAY_MILLIS = 700;
 
+  /** After a leader's failure, the other voters campaign this far apart. */
+  private static final long CAMPAIGN_INTERVAL_MILLIS = 50;
+
   private final ReplicaContext context;
+  private final Membership membership;
   private final RejoinProtocol rejoin;
   private final RaftNodeImpl node;
   private final RaftTimers timers;
   private long earliestCampaignMillis = Long.MIN_VALUE;
+
+  /** The suspected leader, until another member's request for a pre-vote arrives; otherwise 0. */
+  private int failedNodeId;
+
+  /** Until then, another member has the turn to campaign. */
+  private long turnMillis = Long.MIN_VALUE;
 
   ElectionGuard(
       ReplicaContext context,
@@ -25,6 +40,7 @@ final class ElectionGuard {
       RaftNodeImpl node,
       RaftTimers timers) {
     this.context = context;
+    this.membership = membership;
     this.rejoin = rejoin;
     this.node = node;
     this.timers = timers;
@@ -34,6 +50,10 @@ final class ElectionGuard {
   }
 
   boolean canCampaign() {
+    return canLead() && context.getMonotonicMillis() >= turnMillis;
+  }
+
+  private boolean canLead() {
     return rejoin.canLead() && context.getMonotonicMillis() >= earliestCampaignMillis;
   }
 
@@ -42,24 +62,82 @@ final class ElectionGuard {
         Math.max(earliestCampaignMillis, context.getMonotonicMillis() + delayMillis);
   }
 
-  /** Starts an election soon if {@code nodeId} leads. The pre-vote makes a wrong hint harmless. */
+  /** Starts an election if {@code nodeId} leads. The pre-vote makes a wrong hint harmless. */
   void suspectLeader(int nodeId) {
-    if (nodeId == Endpoint.toNodeId(node.getLeaderEndpoint())) {
+    if (nodeId != 0 && nodeId == getLeaderNodeId()) {
       timers.expireHeartbeatTimeout();
+      node.leader(null);
+      failedNodeId = nodeId;
+      campaignAfter(getRank(context.nodeId()) * CAMPAIGN_INTERVAL_MILLIS);
     }
+  }
+
+  private int getLeaderNodeId() {
+    return Endpoint.toNodeId(node.getLeaderEndpoint());
+  }
+
+  /** The order differs between groups, so that those of a failed node go to different nodes. */
+  private int getRank(int nodeId) {
+    List<Integer> nodeIds = new ArrayList<>(membership.getEffective().getVoterNodeIdsList());
+    nodeIds.removeIf(id -> id == failedNodeId);
+    Collections.rotate(nodeIds, context.groupId());
+    return nodeIds.contains(nodeId) ? nodeIds.indexOf(nodeId) : nodeIds.size();
+  }
+
+  private void campaignAfter(long delayMillis) {
+    turnMillis = context.getMonotonicMillis() + delayMillis;
+    timers.scheduleTask(
+        () -> {
+          if (node.state().role() == RaftRole.FOLLOWER) {
+            node.runPreVote();
+          }
+        },
+        delayMillis);
+  }
+
+  /**
+   * Shares the sender's suspicion, and lets the better of the two candidates go first. This replica
+   * yields only once for a failure, because the sender can be unable to win.
+   *
+   * @return false if this replica goes first, and must not grant the request
+   */
+  private boolean screenPreVote(int senderNodeId, ReplicaMessage message) {
+    int leaderNodeId = getLeaderNodeId();
+    if (message.getTerm() <= node.state().term()) {
+      return true;
+    }
+    // A leader asks for pre-votes only after it has stepped down.
+    if (leaderNodeId == senderNodeId
+        || (leaderNodeId != context.nodeId()
+            && context.failureDetector().confirmsSuspicion(leaderNodeId))) {
+      suspectLeader(leaderNodeId);
+    } else if (leaderNodeId != 0 && leaderNodeId != context.nodeId()) {
+      // If its process has ended, the refused connection is a hint.
+      context.stamps().sendPing(leaderNodeId);
+    }
+    if (failedNodeId == 0 || getLeaderNodeId() != 0 || node.state().role() != RaftRole.FOLLOWER) {
+      failedNodeId = 0;
+      return true;
+    }
+    BaseLogEntry lastEntry = node.state().log().lastLogOrSnapshotEntry();
+    LogPosition ownLast = LogPositions.of(lastEntry.getTerm(), lastEntry.getIndex());
+    LogPosition senderLast = message.getRequestPreVote().getLast();
+    boolean yields =
+        ownLast.equals(senderLast)
+            ? getRank(senderNodeId) < getRank(context.nodeId())
+            : LogPositions.isAtLeast(senderLast, ownLast);
+    campaignAfter(yields ? RaftTimers.ELECTION_TIMEOUT_MILLIS : 0);
+    failedNodeId = 0;
+    return yields || !canLead();
   }
 
   /** Acts on an election message, and returns whether MicroRaft may see it. */
   boolean screenMessage(int senderNodeId, ReplicaMessage message) {
     int term = node.state().term();
     return switch (message.getBodyCase()) {
-      case REQUEST_PRE_VOTE -> {
-        if (message.getTerm() > term) {
-          // A leader asks for pre-votes only after it has stepped down.
-          suspectLeader(senderNodeId);
-        }
-        yield rejoin.canVoteFor(message.getRequestPreVote().getLast());
-      }
+      case REQUEST_PRE_VOTE ->
+          screenPreVote(senderNodeId, message)
+              && rejoin.canVoteFor(message.getRequestPreVote().getLast());
       case IS_PRE_VOTE_GRANTED -> {
         // MicroRaft ignores a higher term here, so the member with the best log could stay behind
         // the others' term forever. A response with term + 1 only echoes the request.
@@ -69,7 +147,7 @@ final class ElectionGuard {
         yield canCampaign();
       }
       case REQUEST_VOTE -> rejoin.canVoteFor(message.getRequestVote().getLast());
-      case TIMEOUT_NOW -> canCampaign();
+      case TIMEOUT_NOW -> canLead();
       default -> true;
     };
   }

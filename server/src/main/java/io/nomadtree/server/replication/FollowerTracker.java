@@ -26,6 +26,8 @@ final class FollowerTracker {
   private static final int STANDBY_BATCH_ENTRY_COUNT = 32;
 
   private static final int STANDBY_BATCH_BYTES = 256 << 10;
+  private static final long QUIET_HEARTBEAT_MILLIS = 200;
+
   private static final int MAX_STREAMED_ENTRY_COUNT = 128;
 
   /**
@@ -131,9 +133,11 @@ final class FollowerTracker {
     return ackedQuerySequence;
   }
 
-  /** Returns whether the follower has every entry, and has been told that they are committed. */
+  /**
+   * Returns whether the follower has every entry, and has been told of a control entry's commit.
+   */
   boolean hasWholeLog() {
-    return Math.min(state.matchIndex(), sentCommitIndex) == log.getLast().getIndex();
+    return state.matchIndex() == log.getLast().getIndex() && sentCommitIndex >= controlEntryIndex;
   }
 
   /** Returns whether a standby has not been sent all entries and confirmation requests. */
@@ -141,9 +145,15 @@ final class FollowerTracker {
     return hasHeldRequest;
   }
 
-  /** Lets MicroRaft's next message through, unless a recent one makes it unnecessary. */
+  /**
+   * Lets MicroRaft's next message through, unless a recent one makes it unnecessary. A follower
+   * that owes no ack gets fewer, because a quiet group is idle before one is due.
+   */
   void requestHeartbeat() {
-    isMessageDue |= isStandby || context.getMonotonicMillis() >= nextHeartbeatMillis;
+    boolean owesAck = !hasWholeLog() || ackedQuerySequence < sentQuerySequence;
+    isMessageDue |=
+        (owesAck || getMillisSinceResponse() >= QUIET_HEARTBEAT_MILLIS)
+            && (isStandby || context.getMonotonicMillis() >= nextHeartbeatMillis);
   }
 
   void sendNow() {

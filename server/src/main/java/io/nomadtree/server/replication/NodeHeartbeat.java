@@ -11,7 +11,8 @@ import java.util.TreeMap;
 
 /**
  * The one timer of a node's replicas. Active replicas tick together, so their heartbeats and their
- * standbys' entries share packets and fsyncs. For all idle ones, one message goes to each peer.
+ * standbys' entries share packets and fsyncs. For all idle ones, one message goes to each peer. The
+ * replicas whose leader is on a suspected node elect another one.
  */
 final class NodeHeartbeat {
   /** Keeps two followers from campaigning at the same time again and again. */
@@ -21,14 +22,22 @@ final class NodeHeartbeat {
   private static final int IDLE_TICK_DIVISOR = 10;
 
   private final Environment environment;
+  private final int nodeId;
   private final Transport transport;
+  private final FailureDetector failureDetector;
   private final Scheduler scheduler;
   private final Map<Integer, Replica> replicasByGroupId;
   private long tickCount;
 
   /** {@code replicasByGroupId} is a concurrent map that the caller keeps current. */
   NodeHeartbeat(
-      Environment environment, Transport transport, Map<Integer, Replica> replicasByGroupId) {
+      int nodeId,
+      Environment environment,
+      Transport transport,
+      FailureDetector failureDetector,
+      Map<Integer, Replica> replicasByGroupId) {
+    this.nodeId = nodeId;
+    this.failureDetector = failureDetector;
     this.environment = environment;
     this.transport = transport;
     this.replicasByGroupId = replicasByGroupId;
@@ -57,19 +66,24 @@ final class NodeHeartbeat {
 
   private void tick() {
     scheduleTick();
+    failureDetector.tick();
     boolean ticksIdleReplicas = ++tickCount % IDLE_TICK_DIVISOR == 0;
     long nowMillis = environment.getMonotonicMillis();
     Map<Integer, IdleGroups.Builder> messagesByNodeId = new TreeMap<>();
     for (Replica replica : replicasByGroupId.values()) {
+      int leaderNodeId = replica.getStatus().leaderNodeId();
+      if (leaderNodeId != 0 && leaderNodeId != nodeId && failureDetector.watchNode(leaderNodeId)) {
+        replica.onDisconnect(leaderNodeId);
+      }
       // A replica whose scheduler is blocked must look failed to its peers.
       if (replica.isTickPending()) {
         continue;
       }
       IdlePeriod period = replica.getIdlePeriod();
       if (period != null) {
-        for (int nodeId : period.getPeerNodeIds()) {
+        for (int peerNodeId : period.getPeerNodeIds()) {
           messagesByNodeId
-              .computeIfAbsent(nodeId, _ -> IdleGroups.newBuilder())
+              .computeIfAbsent(peerNodeId, _ -> IdleGroups.newBuilder())
               .addGroups(period.getGroup());
         }
       }
@@ -78,9 +92,9 @@ final class NodeHeartbeat {
       }
     }
     messagesByNodeId.forEach(
-        (nodeId, groups) ->
+        (peerNodeId, groups) ->
             transport.send(
-                nodeId,
+                peerNodeId,
                 Transport.Channel.RAFT,
                 ReplicaMessage.newBuilder().setIdleGroups(groups).build()));
   }

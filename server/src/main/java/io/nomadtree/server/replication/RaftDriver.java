@@ -46,7 +46,7 @@ import org.jspecify.annotations.Nullable;
  * {@link RejoinProtocol} relies on.
  */
 final class RaftDriver {
-  private static final int MAX_UNCOMMITTED_ENTRY_COUNT = 4096;
+  private static final int MAX_UNCOMMITTED_ENTRY_COUNT = 1024;
 
   private record Outgoing(int targetNodeId, RaftMessage message) {}
 
@@ -201,8 +201,25 @@ final class RaftDriver {
     }
   }
 
-  void recordLeaderHeartbeat() {
+  /** {@code committed} is the end of an idle leader's log. */
+  void recordLeaderHeartbeat(LogPosition committed) {
     node.leaderHeartbeatReceived();
+    if (committed.equals(log.getLast()) && committed.getIndex() > state.commitIndex()) {
+      state.commitIndex(committed.getIndex());
+      node.applyLogEntries();
+      log.setCommitIndex(committed.getIndex());
+    }
+  }
+
+  /** Drops the committed entries from the heap that no responsive follower lacks. */
+  void evictSentEntries() {
+    long index = state.lastApplied();
+    for (FollowerTracker follower : followers.values()) {
+      if (follower.getMillisSinceResponse() < FollowerSupervisor.RESPONSIVE_MILLIS) {
+        index = Math.min(index, follower.getMatchIndex());
+      }
+    }
+    storage.evictEntriesBefore(index);
   }
 
   RaftTimers getTimers() {

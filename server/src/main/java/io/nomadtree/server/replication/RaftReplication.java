@@ -36,6 +36,7 @@ public final class RaftReplication implements Replication {
   private final SnapshotThrottle snapshotThrottle;
   private final NodeHeartbeat heartbeat;
   private final StampExchange stamps;
+  private final FailureDetector failureDetector;
   private volatile @Nullable IntFunction<GroupPlacement> placementSource;
 
   private final Map<Integer, Replica> replicasByGroupId = new ConcurrentSkipListMap<>();
@@ -63,10 +64,12 @@ public final class RaftReplication implements Replication {
     this.options = options;
     snapshotThrottle = new SnapshotThrottle(options.snapshotBytesPerSecond());
     sharedLog = new SharedLog(environment, engine, marker);
-    heartbeat = new NodeHeartbeat(environment, transport, replicasByGroupId);
-    heartbeat.scheduleTick();
     stamps =
         new StampExchange(nodeId, environment, transport, sharedLog, replicasByGroupId.values());
+    failureDetector = new FailureDetector(environment, stamps::sendPing);
+    heartbeat =
+        new NodeHeartbeat(nodeId, environment, transport, failureDetector, replicasByGroupId);
+    heartbeat.scheduleTick();
     stamps.scheduleAnnouncement();
     transport.setReceiver(Transport.Channel.RAFT, new Router());
     transport.setReceiver(Transport.Channel.SNAPSHOT, new Router());
@@ -80,7 +83,14 @@ public final class RaftReplication implements Replication {
       ReplicatedStateMachine stateMachine) {
     ReplicaContext context =
         new ReplicaContext(
-            groupId, nodeId, options, environment, stamps, snapshotThrottle, this::fork);
+            groupId,
+            nodeId,
+            options,
+            environment,
+            stamps,
+            failureDetector,
+            snapshotThrottle,
+            this::fork);
     Replica replica = new Replica(context, placement, scheduler, sharedLog, engine, stateMachine);
     if (replicasByGroupId.putIfAbsent(groupId, replica) != null) {
       throw new IllegalArgumentException("groupId=" + groupId + " is already started");
@@ -120,6 +130,11 @@ public final class RaftReplication implements Replication {
   @Override
   public Set<Integer> listStoredGroupIds() {
     return StateStoreFactory.listGroupIds(engine);
+  }
+
+  /** Returns whether a peer seems to have failed. Only repeated calls can find that out. */
+  public boolean watchPeer(int peerNodeId) {
+    return peerNodeId != nodeId && failureDetector.watchNode(peerNodeId);
   }
 
   /** Returns how long recent log writes took to become durable. */
@@ -178,6 +193,7 @@ public final class RaftReplication implements Replication {
   private final class Router implements Transport.Receiver {
     @Override
     public void onMessage(int senderNodeId, ByteString encoded) {
+      failureDetector.recordMessage(senderNodeId);
       try {
         ReplicaMessage message = Records.parse(ReplicaMessage.parser(), encoded);
         stamps.checkStamps(senderNodeId, message);

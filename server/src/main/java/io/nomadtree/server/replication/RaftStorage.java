@@ -41,7 +41,11 @@ final class RaftStorage implements RaftStore, StateMachine {
   private final Supplier<RaftState> raftState;
   private final RaftGroupMembersView members;
   private final Deque<Entry> committedEntries = new ArrayDeque<>();
+
+  /** Of the committed entries in MicroRaft's log. */
   private long cachedBytes;
+
+  private long firstCachedIndex;
 
   /** Of the entries that were committed since the last poll. */
   private long unappliedBytes;
@@ -67,6 +71,7 @@ final class RaftStorage implements RaftStore, StateMachine {
 
   /** Reads the state after {@code appliedPosition}. The log must be durable. */
   RestoredRaftState readState(LogPosition appliedPosition) {
+    firstCachedIndex = appliedPosition.getIndex() + 1;
     List<Entry> entries =
         LongStream.rangeClosed(appliedPosition.getIndex() + 1, log.getLast().getIndex())
             .mapToObj(log::readEntry)
@@ -114,14 +119,31 @@ final class RaftStorage implements RaftStore, StateMachine {
     unappliedBytes +=
         ControlEntries.isControlEntry(entry) ? APPLY_BATCH_BYTES : entry.getSerializedSize();
     cachedBytes += entry.getPayload().size();
-    // Evicting at each multiple of heapLogEntryCount preempts MicroRaft's own snapshot, which can
-    // move the head of its ring buffer back over entries that were evicted before.
-    if (cachedBytes >= context.options().heapLogBytes()
-        || index % context.options().heapLogEntryCount() == 0) {
-      cachedBytes = 0;
-      raftState.get().log().setSnapshot(createSnapshot(LogPositions.of(entry.getTerm(), index)));
+    if (cachedBytes >= context.options().heapLogBytes()) {
+      evictEntries(index, index + 1);
+    } else if (index % context.options().heapLogEntryCount() == 0) {
+      // This preempts MicroRaft's own snapshot, which can move the head of its ring buffer back
+      // over entries that were evicted before. The buffer has room for a tenth more.
+      evictEntries(index, index + 1 - context.options().heapLogEntryCount() / 10);
     }
     return entry;
+  }
+
+  /** The committed entry at {@code index} stays, because MicroRaft needs it to send the next. */
+  void evictEntriesBefore(long index) {
+    if (index > raftState.get().log().snapshotIndex()) {
+      evictEntries(index, index);
+    }
+  }
+
+  private void evictEntries(long snapshotIndex, long firstKeptIndex) {
+    RaftLog cache = raftState.get().log();
+    SnapshotEntry snapshot = createSnapshot(getCachedPosition(snapshotIndex));
+    for (; firstCachedIndex < firstKeptIndex; firstCachedIndex++) {
+      cachedBytes -=
+          ((Entry) cache.getLogEntry(firstCachedIndex).getOperation()).getPayload().size();
+    }
+    cache.setSnapshot(snapshot, firstCachedIndex - 1);
   }
 
   @Override

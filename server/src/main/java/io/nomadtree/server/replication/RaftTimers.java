@@ -125,15 +125,15 @@ final class RaftTimers implements RaftNodeExecutor, InstantSource {
       case LeaderBackoffResetTask _ -> backoffTask = task;
       case LeaderElectionTimeoutTask _ -> {
         int exponent = Math.min(electionCount++, MAX_ELECTION_BACKOFF_EXPONENT);
-        replaceElectionTimer(onElectionTimeout, delayMillis << exponent);
+        replaceElectionTimer(onElectionTimeout, addJitter(delayMillis << exponent));
       }
       case PreVoteTimeoutTask _ -> {
         // The other replicas of a new group start a moment later, and miss the first requests.
         long ageMillis = environment.getMonotonicMillis() - startMillis;
         replaceElectionTimer(
-            task, Math.min(delayMillis, MIN_PRE_VOTE_TIMEOUT_MILLIS + ageMillis / 4));
+            task, addJitter(Math.min(delayMillis, MIN_PRE_VOTE_TIMEOUT_MILLIS + ageMillis / 4)));
       }
-      default -> scheduleWithJitter(task, delayMillis);
+      default -> scheduleTask(task, addJitter(delayMillis));
     }
   }
 
@@ -142,12 +142,16 @@ final class RaftTimers implements RaftNodeExecutor, InstantSource {
     if (electionTimer != null) {
       electionTimer.cancel();
     }
-    electionTimer = scheduleWithJitter(task, delayMillis);
+    electionTimer = scheduleTask(task, delayMillis);
+  }
+
+  /** {@code delayMillis} is in real time. */
+  Scheduler.Timer scheduleTask(Runnable task, long delayMillis) {
+    return scheduler.schedule(() -> execute(task), delayMillis);
   }
 
   /** Varies the delay by up to a quarter, so that followers rarely campaign at the same time. */
-  private Scheduler.Timer scheduleWithJitter(Runnable task, long delayMillis) {
-    long jitterMillis = environment.nextRandomLong() % (delayMillis / 4 + 1);
-    return scheduler.schedule(() -> execute(task), delayMillis + jitterMillis);
+  private long addJitter(long delayMillis) {
+    return delayMillis + environment.nextRandomLong() % (delayMillis / 4 + 1);
   }
 }

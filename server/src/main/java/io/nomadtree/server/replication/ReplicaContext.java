@@ -12,6 +12,7 @@ record ReplicaContext(
     ReplicationOptions options,
     Environment environment,
     StampExchange stamps,
+    FailureDetector failureDetector,
     SnapshotThrottle snapshotThrottle,
     Forker forker) {
 

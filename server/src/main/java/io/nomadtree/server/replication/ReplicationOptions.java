@@ -4,8 +4,8 @@ package io.nomadtree.server.replication;
  * The size limits of replicas. Tests lower them to reach truncation and snapshots quickly.
  *
  * @param maxAppendBytes of the entries in one message; a larger entry travels alone
- * @param heapLogBytes of committed entries that stay in the heap
- * @param heapLogEntryCount of committed entries that stay in the heap
+ * @param heapLogBytes of committed entries that stay in the heap for a follower that lacks them
+ * @param heapLogEntryCount likewise
  * @param segmentBytes the unit in which the log on disk is truncated
  * @param retainedSegmentCount applied segments kept on disk, so that a replica that was away for a
  *     short time needs no snapshot
@@ -22,7 +22,7 @@ public record ReplicationOptions(
     int snapshotBytesPerSecond) {
 
   public static final ReplicationOptions DEFAULT =
-      new ReplicationOptions(2 << 20, 4 << 20, 16_384, 8 << 20, 16, 2 << 20, 64 << 20);
+      new ReplicationOptions(2 << 20, 4 << 20, 1024, 8 << 20, 16, 2 << 20, 64 << 20);
 
   public ReplicationOptions withSnapshotBytesPerSecond(int value) {
     return new ReplicationOptions(

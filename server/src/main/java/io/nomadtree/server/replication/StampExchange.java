@@ -143,6 +143,11 @@ final class StampExchange {
     return nodeIds;
   }
 
+  /** The target answers on the thread that reads its sockets. */
+  void sendPing(int targetNodeId) {
+    sendNotice(targetNodeId, /* needsReply= */ true);
+  }
+
   private void sendNotice(int targetNodeId, boolean needsReply) {
     sendMessage(
         targetNodeId,

@@ -38,7 +38,7 @@ final class LeaderCalls {
    * A node that has replied this recently would reject a call if it no longer led: its followers
    * wait longer before they elect another leader.
    */
-  private static final long RESPONSIVE_MILLIS = 1000;
+  private static final long RESPONSIVE_MILLIS = 250;
 
   /** Even a call to an unreachable shard gets this long to find a new leader. */
   private static final long MIN_CALL_MILLIS = 100;

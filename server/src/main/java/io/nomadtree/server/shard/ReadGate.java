@@ -23,9 +23,9 @@ import java.util.function.Predicate;
 public final class ReadGate {
   /**
    * How far the ceiling is logged ahead of the cluster's time, so that few reads wait for the log.
-   * The next leader starts at the ceiling, so this also bounds the error of its first dates.
+   * The next leader starts at the ceiling, so this also bounds the wait for its first verdicts.
    */
-  private static final long CEILING_LEAD_MILLIS = 1000;
+  private static final long CEILING_LEAD_MILLIS = 300;
 
   /** Applies above a timestamp that is itself ahead. It is 4,096 steps of the logical counter. */
   private static final long MIN_CEILING_LEAD = Timestamps.fromDurationMillis(4);

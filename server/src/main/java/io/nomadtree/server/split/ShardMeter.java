@@ -22,6 +22,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
@@ -45,6 +46,7 @@ public final class ShardMeter {
   private static final int MAX_TOP_LEVEL_NODE_COUNT = 16;
 
   private final Leadership leadership;
+  private final BooleanSupplier awaitsRestore;
   private final long[] homeKeys = new long[SAMPLE_COUNT];
   private KeyRange range;
   private long uploadCount;
@@ -55,7 +57,8 @@ public final class ShardMeter {
   private volatile long storedBytes;
   private volatile List<Long> topLevelKeys = List.of();
 
-  public ShardMeter(Leadership leadership) {
+  public ShardMeter(Leadership leadership, BooleanSupplier awaitsRestore) {
+    this.awaitsRestore = awaitsRestore;
     this.leadership = leadership;
     range = leadership.getRange();
     windowStartMillis = leadership.getEnvironment().getMonotonicMillis();
@@ -92,13 +95,16 @@ public final class ShardMeter {
     if (nowMillis >= nextSizeMillis) {
       nextSizeMillis = nowMillis + SIZE_INTERVAL_MILLIS;
       KeyRange measured = range;
+      // A restore writes keys directly, so nothing may cache the tree before it has ended.
+      boolean readsTree =
+          range.contains(NodeId.ROOT.placementKey()) && !awaitsRestore.getAsBoolean();
       var _ =
           CompletableFuture.runAsync(
               () -> {
                 storedBytes =
                     estimateBytes(measured)
                         + leadership.getState().getStore().estimateUnflushedBytes();
-                if (measured.contains(NodeId.ROOT.placementKey())) {
+                if (readsTree) {
                   topLevelKeys = readTopLevelKeys();
                 }
               },

@@ -137,7 +137,7 @@ final class ShardLeader {
             leadership, gate, coordinator, router, readMemory, retryLinks, backups::awaitsRestore);
     retries = new RetryService(leadership, router, shared.clock);
     indexes = new IndexService(leadership, gate, router, backups::awaitsRestore);
-    meter = new ShardMeter(leadership);
+    meter = new ShardMeter(leadership, backups::awaitsRestore);
     if (!backups.awaitsRestore()) {
       new HeadPreloader(leadership).start();
     }

@@ -47,7 +47,12 @@ final class ApiFixture implements AutoCloseable {
     server =
         new ApiServer(
             service,
-            new Routes(List.of(), List.of(), (_, _, _) -> new CompletableFuture<>(), cors),
+            new Routes(
+                List.of(),
+                List.of(),
+                (_, _, _) -> new CompletableFuture<>(),
+                _ -> () -> false,
+                cors),
             new TokenVerifier(key, null, InstantSource.system()),
             limits);
     server.listen(address, null);

@@ -5,8 +5,11 @@ import static io.nomadtree.server.replication.SimulatedCluster.TINY_OPTIONS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
+import io.nomadtree.server.replication.proto.ReplicaMessage;
 import io.nomadtree.server.simulation.Seeds;
+import io.nomadtree.server.simulation.SimulatedNode;
 import io.nomadtree.server.simulation.Simulation;
+import io.nomadtree.server.storage.Messages;
 import java.lang.reflect.Field;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -20,18 +23,18 @@ class FailoverTest {
   private final SimulatedCluster cluster = new SimulatedCluster(simulation, 3, 1, TINY_OPTIONS);
 
   @Test
-  void replacesAKilledLeaderWithinOneSecond() {
-    checkCommitGap(1000, (faulty, _) -> faulty.getNode(1).kill());
+  void replacesAKilledLeaderWithin100Millis() {
+    checkCommitGap(100, (faulty, _) -> faulty.getNode(1).kill());
   }
 
   @Test
-  void replacesAPausedLeaderWithinThreeSeconds() {
-    checkCommitGap(3000, (faulty, _) -> faulty.getNode(1).pause());
+  void replacesAPausedLeaderWithin550Millis() {
+    checkCommitGap(550, (faulty, _) -> faulty.getNode(1).pause());
   }
 
   @Test
-  void replacesAnIsolatedLeaderWithinThreeSeconds() {
-    checkCommitGap(3000, (faulty, _) -> faulty.getNetwork().isolate(1));
+  void replacesAnIsolatedLeaderWithin550Millis() {
+    checkCommitGap(550, (faulty, _) -> faulty.getNetwork().isolate(1));
   }
 
   @Test
@@ -132,7 +135,7 @@ class FailoverTest {
     long term = cluster.awaitLeader().getLeaderTerm();
     for (int nodeId = 1; nodeId <= 3; nodeId++) {
       simulation.getNode(nodeId).pause();
-      simulation.runFor(1400);
+      simulation.runFor(nodeId == 1 ? 250 : 1400);
       simulation.getNode(nodeId).resume();
       simulation.runFor(500);
     }
@@ -143,6 +146,52 @@ class FailoverTest {
     simulation.runFor(2000);
 
     assertThat(cluster.getReplica(1).getLeaderTerm()).isEqualTo(term);
+  }
+
+  @Test
+  void keepsALeaderWhoseSchedulerIsBusyForOverASecond() {
+    long term = cluster.awaitLeader().getLeaderTerm();
+    cluster.commitEntries(5);
+
+    simulation.getNode(1).setSchedulerDelay("group", 1200);
+    simulation.runFor(1000);
+    simulation.getNode(1).setSchedulerDelay("group", 0);
+    simulation.runFor(3000);
+
+    assertThat(cluster.getReplica(1).getLeaderTerm()).isEqualTo(term);
+  }
+
+  @Test
+  void keepsItsLeaderThroughLongerStallsWhileAllNodesAreStarved() {
+    long term = cluster.awaitLeader().getLeaderTerm();
+    for (int i = 0; i < 30; i++) {
+      SimulatedNode node = simulation.getNode(3 - i % 3);
+      node.pause();
+      simulation.runFor(800);
+      node.resume();
+      simulation.runFor(300);
+    }
+
+    assertThat(cluster.getReplica(1).getLeaderTerm()).isEqualTo(term);
+  }
+
+  @Test
+  void reportsAWatchedPeerThatIsPausedUntilItResumes() {
+    cluster.awaitLeader();
+    RaftReplication watcher = cluster.getReplication(2);
+    for (int i = 0; i < 100; i++) {
+      assertThat(watcher.watchPeer(3)).isFalse();
+      simulation.runFor(50);
+    }
+
+    simulation.getNode(3).pause();
+    simulation.runUntil("a suspicion", 550, () -> watcher.watchPeer(3));
+    simulation.runFor(5000);
+    assertThat(watcher.watchPeer(3)).isTrue();
+
+    simulation.getNode(3).resume();
+    simulation.runFor(50);
+    assertThat(watcher.watchPeer(3)).isFalse();
   }
 
   @Test
@@ -169,13 +218,15 @@ class FailoverTest {
   @Test
   void queuesMoreRequestsThanRaftCanHold() {
     CheckedReplica leader = cluster.awaitLeader();
-    simulation.getNetwork().isolate(1);
+    simulation
+        .getNetwork()
+        .dropMessages((_, bytes) -> Messages.parse(ReplicaMessage.parser(), bytes).hasAppendAck());
     List<CompletableFuture<Boolean>> results =
         IntStream.range(0, 10_000)
             .mapToObj(i -> i % 2 == 0 ? leader.append(0) : leader.confirmLeadership())
             .toList();
     simulation.runFor(1200);
-    simulation.getNetwork().heal();
+    simulation.getNetwork().dropMessages((_, _) -> false);
 
     assertThat(results).allMatch(result -> simulation.await(result, TIMEOUT_MILLIS));
   }

@@ -4,11 +4,14 @@ import static io.nomadtree.server.replication.SimulatedCluster.TIMEOUT_MILLIS;
 import static io.nomadtree.server.replication.SimulatedCluster.TINY_OPTIONS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.nomadtree.server.replication.proto.ReplicaMessage;
 import io.nomadtree.server.runtime.Transport;
 import io.nomadtree.server.simulation.MemoryStorageEngine;
 import io.nomadtree.server.simulation.Seeds;
 import io.nomadtree.server.simulation.Simulation;
+import io.nomadtree.server.storage.Messages;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -50,13 +53,35 @@ class IdleGroupTest {
   }
 
   @Test
-  void replacesAKilledLeaderWithinOneSecond() {
-    checkFailover(1000, faulty -> faulty.getNode(1).kill());
+  void sendsEachSparseEntryAndItsAckOnceForEachFollower() {
+    startIdleCluster(1, 3);
+    AtomicInteger messageCount = new AtomicInteger();
+    simulation
+        .getNetwork()
+        .dropMessages(
+            (_, bytes) -> {
+              ReplicaMessage message = Messages.parse(ReplicaMessage.parser(), bytes);
+              messageCount.addAndGet(message.hasAppend() || message.hasAppendAck() ? 1 : 0);
+              return false;
+            });
+
+    for (int i = 0; i < 100; i++) {
+      cluster.commitEntries(1);
+      simulation.runFor(1234);
+    }
+
+    assertThat(messageCount.get()).isLessThan(450);
+    assertThat(cluster.getLiveReplicas(1)).allMatch(replica -> replica.getEntryCount() == 105);
   }
 
   @Test
-  void replacesAPausedLeaderWithinThreeSeconds() {
-    checkFailover(3000, faulty -> faulty.getNode(1).pause());
+  void replacesAKilledLeaderWithin100Millis() {
+    checkFailover(100, faulty -> faulty.getNode(1).kill());
+  }
+
+  @Test
+  void replacesAPausedLeaderWithin550Millis() {
+    checkFailover(550, faulty -> faulty.getNode(1).pause());
   }
 
   @Test
@@ -77,7 +102,7 @@ class IdleGroupTest {
 
     for (int i = 0; i < 30; i++) {
       simulation.getNode(1 + i % 3).pause();
-      simulation.runFor(1400);
+      simulation.runFor(i % 3 == 0 ? 250 : 1400);
       simulation.getNode(1 + i % 3).resume();
       simulation.runFor(3010);
     }

@@ -53,12 +53,12 @@ final class ShardRouterTest {
   }
 
   @Test
-  void asksResponsiveLeaderOfSlowCallAtMostOnceEachSecond() {
+  void asksResponsiveLeaderOfSlowCallAtMostFourTimesEachSecond() {
     CompletableFuture<ShardResponse> call = sendUpload(1, 1);
     simulation.runFor(10_000);
 
     assertThat(call).isNotDone();
-    assertThat(leaderQueryCount).isBetween(5, 11);
+    assertThat(leaderQueryCount).isBetween(20, 41);
   }
 
   /** At 2,100 MiB the size of a message is negative. */

@@ -26,9 +26,10 @@ class ConcurrentSaleScriptTest extends ScriptedTestBase {
     SimulatedDevice seller = addDeviceOnShard(2);
     SimulatedDevice buyer = addDeviceOnShard(3);
     commit(office, tx -> tx.set(product, "stock", 100));
-    TransactionId previousSale = commit(seller, tx -> sellUnits(tx, product, 1));
 
     for (int delayMillis = 0; delayMillis < 40; delayMillis++) {
+      // The buyer has not seen it.
+      TransactionId previousSale = commit(seller, tx -> sellUnits(tx, product, 1));
       TransactionId sale = seller.getDevice().transact(tx -> sellUnits(tx, product, 1)).id();
       TransactionId order = buyer.getDevice().transact(tx -> sellUnits(tx, product, 100)).id();
       buyer.delayNextRequest(delayMillis);
@@ -39,7 +40,6 @@ class ConcurrentSaleScriptTest extends ScriptedTestBase {
           refusal.getTimestamp() > seller.getDevice().findVerdict(sale).getTimestamp();
       assertThat(refusal.getConflict().getTransaction())
           .isEqualTo(isAfterSale ? sale : previousSale);
-      previousSale = sale;
     }
   }
 

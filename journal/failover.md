@@ -1,0 +1,38 @@
+# Failover in under a second
+
+## Problem
+
+A paused leader cost the slowest sync 3.3 s. Reading a sync's path showed five waits, each of which alone exceeded or filled the target of 1 s.
+
+| Wait | Before | Now |
+|---|---|---|
+| The followers' heartbeat timeout, for each group | 1.8 s | 0.4 s for a silent node. It stays 1.8 s for a silent group on a node that answers |
+| The first pre-vote waited for a tick, and a refused one for its timeout | 0.1 s, and 0.3 s | At once |
+| The router asked for the leader only after its node had been silent | 1 s | 0.25 s |
+| A new leader holds its verdicts until the time reaches the logged read ceiling, also after a planned transfer | 0.5 to 1 s | 0.15 to 0.3 s |
+| A device's idle timeout at the paused node | 3 s | It asks another node after 0.3 s |
+
+## Detecting by node
+
+A lower timeout for each group was not tried: a shard's scheduler is busy for over 400 ms in a large commit, and its heartbeats wait there. A ping is answered by the thread
+that polls the sockets, so only a whole process looks failed. Pings go out only after 150 ms of silence, so they add no message to a healthy cluster.
+
+An accrual detector, which adapts to a peer's past gaps, would give a flapping node ever longer timeouts. This one adapts only to its own stalls, as Lifeguard does.
+
+**Wrong guesses.** That an election could simply start at the hint. The ticks' phases had kept the two followers apart, and a closed connection reaches both at once.
+They now take turns by log and rank. A replica yields only once, or a member that can send but not receive would hold the others back for ever.
+And the turn first used the election timer, which MicroRaft's next tick replaced: 1 of 20 seeds then took 266 ms instead of under 100.
+
+## The device
+
+| Option | Judgment |
+|---|---|
+| A shorter idle timeout | It fails on weak links, and under overload it repeats the uploads |
+| Send the sync to a second node as well | Twice the work, exactly when the cluster is slow |
+| Probe both nodes from the device | A busy node's slow handshake looks like a failure |
+| **Ask a second node, which holds the question for 2.5 s (chosen)** | No false alarm without the cluster's agreement. It costs one more connection for a sync of over 0.3 s that is not queued. It needs the nodes' own addresses |
+
+## Tests that changed
+
+`FailoverTest` and `IdleGroupTest` required a leader to survive a pause of 1.4 s, which contradicts the target. It must now survive 250 ms, a blocked scheduler for 1.2 s,
+and pauses of 800 ms while all nodes stall. Followers are still paused for 1.4 s. Their limits for a failover fell from 1 s and 3 s to 100 and 550 ms.
