@@ -21,7 +21,7 @@ export interface Paging {
  * Loads one page of the listing at `path`. The address holds the search, and in `after` the cursors
  * of the pages visited so far. A later page that has become empty gives way to the previous one.
  */
-export function useListing<T extends { nextAfter: string | null }>(
+export function useListing<T extends { nextAfter: string | null; missingShards?: number[] }>(
   path: string,
   limit: number,
   countItems: (page: T) => number,
@@ -31,9 +31,13 @@ export function useListing<T extends { nextAfter: string | null }>(
   const cursors = query.after?.split(",").map(decodeName) ?? [];
   const formatPageAddress = (pageCursors: string[]) =>
     formatAddress(pageName, { ...query, after: pageCursors.map(encodeURIComponent).join() });
-  const reply = useReply<T>(formatTarget(path, { ...search, after: cursors.at(-1), limit }));
+  const reply = useReply<T>(
+    formatTarget(path, { ...search, after: cursors.at(-1), limit, partial: "true" }),
+  );
   const { data, isLoading } = reply;
-  const isPastEnd = !isLoading && data?.nextAfter === null && countItems(data) === 0;
+  const missingShards = data?.missingShards ?? [];
+  const isPastEnd =
+    !isLoading && data?.nextAfter === null && countItems(data) === 0 && missingShards.length === 0;
   useEffect(() => {
     if (isPastEnd && cursors.length > 0) {
       location.replace(formatPageAddress(cursors.slice(0, -1)));
@@ -45,7 +49,13 @@ export function useListing<T extends { nextAfter: string | null }>(
     setCursors: (pageCursors) => openAddress(formatPageAddress(pageCursors)),
     nextAfter: data?.nextAfter,
   };
-  return { ...reply, isEmpty: isPastEnd && cursors.length === 0, startSearch, paging };
+  return {
+    ...reply,
+    isEmpty: isPastEnd && cursors.length === 0,
+    missingShards,
+    startSearch,
+    paging,
+  };
 }
 
 export function useTransaction(id: string): { event?: TransactionEvent; isLoading: boolean } {

@@ -43,6 +43,14 @@ export function NoticeBanner({ notice }: { notice?: Notice }) {
   ) : null;
 }
 
+export function MissingShardsBanner({ shardIds }: { shardIds: readonly number[] }) {
+  return shardIds.length === 0 ? null : (
+    <p class="banner bad" role="alert">
+      This list is incomplete. It lacks what these unavailable shards store: {shardIds.join(", ")}.
+    </p>
+  );
+}
+
 export function Timestamp({ value }: { value: string }) {
   return <time title={`Timestamp ${value}`}>{formatTime(toUnixMillis(value))}</time>;
 }

@@ -4,7 +4,14 @@ import { formatAge, formatTime } from "../format.js";
 import { useAction } from "../hooks.js";
 import { useListing } from "../listing.js";
 import type { Device, DevicePage } from "../replies.js";
-import { Badge, NoticeBanner, Pager, ReplyState, SearchForm } from "./controls.js";
+import {
+  Badge,
+  MissingShardsBanner,
+  NoticeBanner,
+  Pager,
+  ReplyState,
+  SearchForm,
+} from "./controls.js";
 
 const PAGE_SIZE = 50;
 
@@ -25,12 +32,10 @@ type ActionName = keyof typeof ACTIONS;
 
 export function DevicesPage({ query }: { query: AddressQuery }) {
   const { subject: searchedSubject } = query;
-  const { data, error, isEmpty, reload, startSearch, paging } = useListing<DevicePage>(
-    "/v1/devices",
-    PAGE_SIZE,
-    ({ devices }) => devices.length,
-    { subject: searchedSubject },
-  );
+  const { data, error, isEmpty, reload, missingShards, startSearch, paging } =
+    useListing<DevicePage>("/v1/devices", PAGE_SIZE, ({ devices }) => devices.length, {
+      subject: searchedSubject,
+    });
   const { runAction, isRunning, notice } = useAction(reload);
   const updateDevice = (subject: string, name: ActionName) => {
     const warning = isEmpty
@@ -56,6 +61,7 @@ export function DevicesPage({ query }: { query: AddressQuery }) {
       </div>
       <NoticeBanner notice={notice} />
       <ReplyState data={data} error={error} />
+      <MissingShardsBanner shardIds={missingShards} />
       <fieldset class="card" disabled={isRunning}>
         <table>
           <thead>

@@ -5,19 +5,20 @@ import { useAction, type Notice } from "../hooks.js";
 import { useListing } from "../listing.js";
 import type { InboxPage as InboxReply, ResolutionReply } from "../replies.js";
 import { BulkActions } from "./bulk-actions.js";
-import { NoticeBanner, Pager, ReplyState, SearchForm } from "./controls.js";
+import { MissingShardsBanner, NoticeBanner, Pager, ReplyState, SearchForm } from "./controls.js";
 import { RefusalCard, type Resolver } from "./refusal-card.js";
 
 const PAGE_SIZE = 20;
 
 export function InboxPage({ query }: { query: AddressQuery }) {
   const filter = { author: query.author, businessKey: query.businessKey, reason: query.reason };
-  const { data, error, isLoading, isEmpty, reload, startSearch, paging } = useListing<InboxReply>(
-    "/v1/inbox",
-    PAGE_SIZE,
-    ({ transactions }) => transactions.length,
-    filter,
-  );
+  const { data, error, isLoading, isEmpty, reload, missingShards, startSearch, paging } =
+    useListing<InboxReply>(
+      "/v1/inbox",
+      PAGE_SIZE,
+      ({ transactions }) => transactions.length,
+      filter,
+    );
   const { runAction, isRunning, notice } = useAction(reload);
   const resolveRefusal: Resolver = (action, request, onReply) =>
     runAction(async () => {
@@ -47,6 +48,7 @@ export function InboxPage({ query }: { query: AddressQuery }) {
       </div>
       <NoticeBanner notice={notice} />
       <ReplyState data={data} error={error} />
+      <MissingShardsBanner shardIds={missingShards} />
       {isEmpty && <p class="card empty">No unresolved transaction was found.</p>}
       <fieldset class="stack" disabled={isRunning || isLoading}>
         {!isEmpty && data && isAdministrator() && (

@@ -4,7 +4,7 @@ import { formatAge, formatTime } from "../format.js";
 import { useReply } from "../hooks.js";
 import { useListing } from "../listing.js";
 import type { DevicePage, TransactionPage } from "../replies.js";
-import { Pager, ReplyState, SearchForm } from "./controls.js";
+import { MissingShardsBanner, Pager, ReplyState, SearchForm } from "./controls.js";
 import { TransactionCard } from "./transaction-card.js";
 
 const PAGE_SIZE = 10;
@@ -13,7 +13,7 @@ const PAGE_SIZE = 10;
 export function TransactionsPage({ query }: { query: AddressQuery }) {
   const { author, businessKey } = query;
   const search = { author, businessKey, id: query.id?.toLowerCase(), order: "newest" };
-  const { data, error, isEmpty, startSearch, paging } = useListing<TransactionPage>(
+  const { data, error, isEmpty, missingShards, startSearch, paging } = useListing<TransactionPage>(
     "/v1/transactions",
     PAGE_SIZE,
     ({ transactions }) => transactions.length,
@@ -42,6 +42,7 @@ export function TransactionsPage({ query }: { query: AddressQuery }) {
         />
       </div>
       <ReplyState data={data} error={error} />
+      <MissingShardsBanner shardIds={missingShards} />
       {author !== undefined && <LastSync subject={author} />}
       {isEmpty && (
         <p class="card empty">

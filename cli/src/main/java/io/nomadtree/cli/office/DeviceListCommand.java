@@ -5,6 +5,8 @@ import io.nomadtree.server.cluster.JsonClient;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
@@ -21,12 +23,16 @@ public final class DeviceListCommand extends JsonLinesCommand {
 
   @Override
   void printPages(JsonClient client) throws IOException, InterruptedException {
-    Map<String, @Nullable Object> query = new HashMap<>(Map.of("limit", PAGE_SIZE));
+    Map<String, @Nullable Object> query =
+        new HashMap<>(Map.of("limit", PAGE_SIZE, "partial", true));
+    Set<Integer> missingShardIds = new TreeSet<>();
     query.put("subject", subject);
     do {
       JsonNode page = client.get("/v1/devices", query);
       printItems(page.get("devices"));
+      page.get("missingShards").forEach(shardId -> missingShardIds.add(shardId.intValue()));
       query.put("after", page.get("nextAfter").textValue());
     } while (query.get("after") != null);
+    PartialListings.checkComplete(missingShardIds);
   }
 }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.nomadtree.cli.ConnectionOptions;
 import io.nomadtree.cli.device.EndpointConnection;
+import io.nomadtree.cli.office.PartialListings;
 import io.nomadtree.client.ServerClient;
 import io.nomadtree.core.Resolutions;
 import io.nomadtree.core.Timestamps;
@@ -65,6 +66,7 @@ abstract class ListingCommand implements Callable<Integer> {
             .setBusinessKey(businessKey)
             .setAuthor(author)
             .setMaxRecordCount(maxRecordCount)
+            .setAllowsMissingShards(true)
             .setAfterTimestamp(Timestamps.parse(afterTimestamp));
     completeRequest(request);
     try (ServerClient server =
@@ -85,6 +87,7 @@ abstract class ListingCommand implements Callable<Integer> {
               ? Json.format(TransactionJson.formatRecord(record))
               : explainer.explain(record));
     }
+    PartialListings.checkComplete(page.getMissingShardIdsList());
     PrintWriter notes = spec.commandLine().getErr();
     if (page.getRecordsCount() == 0) {
       notes.println("No transaction matches.");

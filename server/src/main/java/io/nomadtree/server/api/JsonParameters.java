@@ -48,9 +48,11 @@ record JsonParameters(JsonNode schema) {
             throw Arguments.createMalformed("the query repeats \"" + name + "\"");
           }
           String value = decodeUtf8(name, values.getFirst());
-          if (schema.path("properties").path(name).path("type").asText().equals("integer")
-              && COUNT.matcher(value).matches()) {
+          String type = schema.path("properties").path(name).path("type").asText();
+          if (type.equals("integer") && COUNT.matcher(value).matches()) {
             json.put(name, Integer.parseInt(value));
+          } else if (type.equals("boolean") && (value.equals("true") || value.equals("false"))) {
+            json.put(name, Boolean.parseBoolean(value));
           } else {
             json.put(name, value);
           }

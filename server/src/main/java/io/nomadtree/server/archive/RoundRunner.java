@@ -8,6 +8,7 @@ import io.nomadtree.server.proto.ArchiveResponse;
 import io.nomadtree.server.proto.ArchiveWait;
 import io.nomadtree.server.proto.ManifestShard;
 import io.nomadtree.server.proto.ShardRequest;
+import io.nomadtree.server.proto.ShardResponse;
 import io.nomadtree.server.rpc.Futures;
 import io.nomadtree.server.rpc.KeyRange;
 import io.nomadtree.server.rpc.ShardMap;
@@ -17,8 +18,11 @@ import io.nomadtree.server.runtime.Scheduler;
 import io.nomadtree.server.shard.Leadership;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.IntToLongFunction;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -190,31 +194,46 @@ final class RoundRunner {
             .setArchiveId(manifests.getHeader().getArchiveId())
             .build();
     CompletableFuture<Boolean> isSameStore = manifests.checkLastObject();
+    Map<Integer, Long> nextPositions =
+        previous.getShardsList().stream()
+            .collect(Collectors.toMap(ManifestShard::getShardId, ManifestShard::getNextPosition));
+    IntToLongFunction getNextPosition = shardId -> nextPositions.getOrDefault(shardId, 0L);
     CompletableFuture<List<ArchiveResponse>> fenced =
-        router.route(
-            map ->
-                Futures.collect(
-                    map.shards().stream()
-                        .map(shard -> fenceShard(shard, fence, previous))
-                        .toList()));
+        router.route(map -> fenceShards(map.shards(), fence, getNextPosition));
     return CompletableFuture.allOf(isSameStore, fenced)
         .thenComposeAsync(
             _ ->
                 isSameStore.join()
-                    ? finishRound(fence.getTimestamp(), fenced.join(), previous)
+                    ? finishRound(fence.getTimestamp(), fenced.join(), previous, getNextPosition)
                     : CompletableFuture.completedFuture(false),
             leadership);
   }
 
+  private CompletableFuture<List<ArchiveResponse>> fenceShards(
+      List<ShardMap.Shard> shards, ArchiveFence fence, IntToLongFunction getNextPosition) {
+    List<CompletableFuture<ShardResponse>> responses =
+        router.callEach(
+            shards,
+            shard ->
+                ShardRequest.newBuilder()
+                    .setArchive(
+                        ArchiveRequest.newBuilder()
+                            .setFence(
+                                fence.toBuilder()
+                                    .setNextPosition(getNextPosition.applyAsLong(shard.id())))));
+    List<CompletableFuture<ArchiveResponse>> verified = new ArrayList<>();
+    for (ShardMap.Shard shard : shards) {
+      verified.add(
+          verifyFence(
+              shard, responses.get(verified.size()), getNextPosition.applyAsLong(shard.id())));
+    }
+    return Futures.collect(verified);
+  }
+
   /** The ranges of a round must be those of one map, so that they cover all keys. */
-  private CompletableFuture<ArchiveResponse> fenceShard(
-      ShardMap.Shard shard, ArchiveFence fence, ArchiveManifest previous) {
-    ArchiveRequest.Builder request =
-        ArchiveRequest.newBuilder()
-            .setFence(fence.toBuilder().setNextPosition(findNextPosition(previous, shard.id())));
-    return router
-        .call(shard.id(), ShardRequest.newBuilder().setArchive(request))
-        .thenApply(
+  private CompletableFuture<ArchiveResponse> verifyFence(
+      ShardMap.Shard shard, CompletableFuture<ShardResponse> call, long nextPosition) {
+    return call.thenApply(
             response -> {
               ManifestShard fenced = response.getArchive().getShard();
               if (!shard.range().equals(new KeyRange(fenced.getFirstKey(), fenced.getLastKey()))) {
@@ -226,7 +245,7 @@ final class RoundRunner {
         .thenComposeAsync(
             fenced ->
                 manifests
-                    .verifyShard(fenced, findNextPosition(previous, shard.id()))
+                    .verifyShard(fenced, nextPosition)
                     .thenApply(
                         completeAfter ->
                             fenced.toBuilder().setCompleteAfter(completeAfter).build()),
@@ -234,7 +253,10 @@ final class RoundRunner {
   }
 
   private CompletableFuture<Boolean> finishRound(
-      long timestamp, List<ArchiveResponse> responses, ArchiveManifest previous) {
+      long timestamp,
+      List<ArchiveResponse> responses,
+      ArchiveManifest previous,
+      IntToLongFunction getNextPosition) {
     ArchiveManifest.Builder manifest =
         ArchiveManifest.newBuilder()
             .setTimestamp(timestamp)
@@ -246,7 +268,7 @@ final class RoundRunner {
           .addShards(shard)
           .setCompleteAfter(Math.max(manifest.getCompleteAfter(), response.getCompleteAfter()))
           .setCeiling(Math.max(manifest.getCeiling(), response.getCeiling()));
-      lastEntryCount += shard.getNextPosition() - findNextPosition(previous, shard.getShardId());
+      lastEntryCount += shard.getNextPosition() - getNextPosition.applyAsLong(shard.getShardId());
     }
     return manifests
         .appendManifest(manifest)
@@ -278,13 +300,5 @@ final class RoundRunner {
 
   private long getCompleteAfter() {
     return leadership.getState().getArchiveQueue().getState().getCompleteAfter();
-  }
-
-  private static long findNextPosition(ArchiveManifest manifest, int shardId) {
-    return manifest.getShardsList().stream()
-        .filter(shard -> shard.getShardId() == shardId)
-        .mapToLong(ManifestShard::getNextPosition)
-        .findFirst()
-        .orElse(0);
   }
 }

@@ -13,11 +13,14 @@ import io.nomadtree.server.rpc.ShardRouter;
 import io.nomadtree.server.runtime.Environment;
 import io.nomadtree.server.shard.Epochs;
 import io.nomadtree.server.time.ClusterTime;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,14 +32,14 @@ import org.jspecify.annotations.Nullable;
  * shard has logged a commit or ceiling at or above it.
  */
 public final class ClusterClock {
-  /** The probes of one shard. Callers that arrive during a probe share the next one. */
-  private final class Prober {
-    private final int shardId;
+  /** The probes of one shard, or of all. Callers that arrive during a probe share the next one. */
+  private static final class Prober {
+    private final Supplier<CompletableFuture<Long>> sender;
     private boolean isRunning;
     private @Nullable CompletableFuture<Long> next;
 
-    Prober(int shardId) {
-      this.shardId = shardId;
+    Prober(Supplier<CompletableFuture<Long>> sender) {
+      this.sender = sender;
     }
 
     CompletableFuture<Long> probe() {
@@ -63,14 +66,11 @@ public final class ClusterClock {
       }
       if (result != null) {
         Futures.onComplete(
-            router.route(
-                map ->
-                    router.call(map.getShard(shardId), ShardRequest.newBuilder().setProbe(true))),
+            sender.get(),
             Runnable::run,
-            response -> {
-              observe(Math.max(response.getTimestamp(), response.getLogicalClock()));
+            timestamp -> {
               startNext();
-              result.complete(response.getTimestamp());
+              result.complete(timestamp);
             },
             error -> {
               startNext();
@@ -86,6 +86,7 @@ public final class ClusterClock {
   private final EpochCache epochCache;
   private final LostHistory lostHistory;
   private final Map<Integer, Prober> probers = new ConcurrentHashMap<>();
+  private final Prober clusterProber = new Prober(() -> sendProbes(ShardMap::shards));
   private final AtomicLong highestObserved = new AtomicLong();
 
   public ClusterClock(ShardRouter router, Environment environment, ClusterTime time) {
@@ -154,18 +155,35 @@ public final class ClusterClock {
 
   private Prober getProber(int shardId) {
     Prober prober = probers.get(shardId);
-    return prober != null ? prober : probers.computeIfAbsent(shardId, Prober::new);
+    return prober != null
+        ? prober
+        : probers.computeIfAbsent(
+            shardId, _ -> new Prober(() -> sendProbes(map -> List.of(map.getShard(shardId)))));
+  }
+
+  private CompletableFuture<Long> sendProbes(
+      Function<ShardMap, List<ShardMap.Shard>> selectShards) {
+    return router
+        .route(
+            map ->
+                Futures.collect(
+                    router
+                        .callEach(
+                            selectShards.apply(map), _ -> ShardRequest.newBuilder().setProbe(true))
+                        .stream()
+                        .map(call -> call.thenApply(this::observeProbe))
+                        .toList()))
+        .thenApply(Collections::max);
+  }
+
+  private long observeProbe(ShardResponse response) {
+    observe(Math.max(response.getTimestamp(), response.getLogicalClock()));
+    return response.getTimestamp();
   }
 
   /** As {@link #probe}, for all shards. */
   public CompletableFuture<Long> probeAll() {
-    List<ShardMap.Shard> shards = router.getShardMap().shards();
-    return Futures.collect(shards.stream().map(shard -> probe(shard.id())).toList())
-        .thenCompose(
-            timestamps ->
-                router.getShardMap().shards().size() > shards.size()
-                    ? probeAll()
-                    : CompletableFuture.completedFuture(timestamps.stream().reduce(1L, Math::max)));
+    return clusterProber.probe().thenApply(timestamp -> Math.max(1, timestamp));
   }
 
   /**

@@ -1,10 +1,10 @@
 package io.nomadtree.server.download;
 
+import io.nomadtree.core.NodeId;
 import io.nomadtree.server.proto.ShardRequest;
-import io.nomadtree.server.rpc.Futures;
+import io.nomadtree.server.rpc.AnyShardCall;
 import io.nomadtree.server.rpc.ShardRouter;
 import io.nomadtree.server.shard.Epochs;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -20,30 +20,21 @@ final class EpochCache {
     this.router = router;
   }
 
-  /** Without a copy, it asks all shards, and needs an answer from only one. */
+  /** Without a copy, it needs an answer from any one shard. */
   CompletableFuture<Epochs> getEpochs() {
     Epochs cached = epochs;
     if (cached != null) {
       return CompletableFuture.completedFuture(cached);
     }
-    CompletableFuture<Epochs> result = new CompletableFuture<>();
-    List<CompletableFuture<Void>> answers =
-        router.getShardMap().shards().stream()
-            .map(
-                shard ->
-                    router
-                        .callOwner(
-                            shard.range().firstKey(),
-                            ShardRequest.newBuilder().setReadEpochState(true))
-                        .thenAccept(
-                            response -> {
-                              Epochs received = new Epochs(response.getEpochState());
-                              epochs = received;
-                              result.complete(received);
-                            }))
-            .toList();
-    Futures.onComplete(
-        Futures.collect(answers), Runnable::run, _ -> {}, result::completeExceptionally);
-    return result;
+    return AnyShardCall.call(
+            router,
+            router.getShardId(NodeId.ROOT),
+            ShardRequest.newBuilder().setReadEpochState(true))
+        .thenApply(
+            answer -> {
+              Epochs received = new Epochs(answer.response().getEpochState());
+              epochs = received;
+              return received;
+            });
   }
 }

@@ -16,6 +16,10 @@ public record ReadServices(
     Executor executor,
     MemoryBudget memory) {
 
+  ReadServices withRouter(ShardRouter other) {
+    return new ReadServices(other, clock, signer, pages, executor, memory);
+  }
+
   /** Runs {@code read} as in {@link MemoryBudget#runRestartable}. */
   public <T> CompletableFuture<T> runBudgeted(Function<BudgetedCalls, CompletableFuture<T>> read) {
     return memory.runRestartable(

@@ -1,15 +1,16 @@
 package io.nomadtree.server.inspection;
 
 import io.nomadtree.core.NodeId;
-import io.nomadtree.server.proto.ChangeQuery;
 import io.nomadtree.server.proto.ChangedPath;
 import io.nomadtree.server.proto.ChangedPaths;
 import io.nomadtree.server.proto.EdgeWrite;
 import io.nomadtree.server.proto.FieldWrite;
 import io.nomadtree.server.proto.PartitionWrite;
+import io.nomadtree.server.proto.ShardNotice;
 import io.nomadtree.server.rpc.Futures;
 import io.nomadtree.server.rpc.ShardRouter;
 import io.nomadtree.server.shard.Leadership;
+import io.nomadtree.server.shard.ShardState;
 import io.nomadtree.server.tree.ChangeLog;
 import io.nomadtree.server.tree.RecentChanges;
 import io.nomadtree.server.tree.TreeReader;
@@ -25,11 +26,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Tells the nodes that have live-update streams which paths changed on this shard. It works only
- * when asked, on the bulk pool, and resolves each change to a path once for all nodes that ask.
- * Confined to the shard's scheduler.
+ * when asked, on the bulk pool, and resolves each change to a path once for all of them. Confined
+ * to the shard's scheduler.
  */
 final class ChangePublisher {
-  /** How long a segment stays available to the nodes that have not asked for it yet. */
+  /** How long a segment stays available to the nodes that its notice has not reached. */
   private static final long SEGMENT_LIFETIME_MILLIS = 2000;
 
   // Past one of these limits the answer is a gap, which notifies every stream.
@@ -64,14 +65,38 @@ final class ChangePublisher {
     pool = leadership.getEnvironment().getBulkPool();
   }
 
-  CompletableFuture<ChangedPaths> listChanges(ChangeQuery query) {
+  /**
+   * Yields the shard's state, with the paths that have changed since {@code previous}, if any. Any
+   * thread can call it. The result need not complete once the term has ended.
+   */
+  CompletableFuture<ShardNotice> createNotice(@Nullable ShardNotice previous) {
+    return Futures.composeOn(
+        leadership,
+        () -> {
+          ShardState state = leadership.getState();
+          long last = state.getTree().getRecentChanges().getLastBatchNumber();
+          long after = previous == null ? last : previous.getChanges().getBatchNumber();
+          ShardNotice.Builder notice =
+              ShardNotice.newBuilder()
+                  .setShardId(leadership.getShardId())
+                  .setClock(state.getCounters().getClock())
+                  .setTokenEndingsDigest(state.getTokenEndings().getDigest())
+                  .setAfterBatchNumber(last)
+                  .setChanges(ChangedPaths.newBuilder().setBatchNumber(last));
+          // Without the paths, which can need an unavailable shard, it still wakes the feed.
+          return after == last
+              ? CompletableFuture.completedFuture(notice.build())
+              : listChanges(after)
+                  .thenApply(changes -> notice.setAfterBatchNumber(after).setChanges(changes))
+                  .handle((_, _) -> notice.build());
+        });
+  }
+
+  CompletableFuture<ChangedPaths> listChanges(long after) {
     RecentChanges recent = leadership.getState().getTree().getRecentChanges();
-    long after = query.getBatchNumber();
     ChangedPaths.Builder reply =
         ChangedPaths.newBuilder().setBatchNumber(recent.getLastBatchNumber());
-    if (!query.hasBatchNumber()
-        || after > recent.getLastBatchNumber()
-        || !coverBatches(after, recent)) {
+    if (after > recent.getLastBatchNumber() || !coverBatches(after, recent)) {
       return CompletableFuture.completedFuture(reply.setHasGap(true).build());
     }
     return Futures.collect(

@@ -4,6 +4,7 @@ import io.nomadtree.protocol.Verdict;
 import io.nomadtree.server.commit.Coordinator;
 import io.nomadtree.server.proto.FeedPage;
 import io.nomadtree.server.proto.FeedQuery;
+import io.nomadtree.server.proto.ShardCounters;
 import io.nomadtree.server.proto.StoredTransaction;
 import io.nomadtree.server.runtime.MemoryAccount;
 import io.nomadtree.server.runtime.MemoryBudget;
@@ -24,7 +25,7 @@ import java.util.concurrent.CompletableFuture;
  * lower ones before. A deposed leader cannot log their decisions, so it never answers without them.
  */
 final class FeedReader {
-  private static final int MAX_PAGE_BYTES = 1 << 20;
+  static final int MAX_PAGE_BYTES = 1 << 20;
 
   private final Leadership leadership;
   private final ReadGate gate;
@@ -43,9 +44,22 @@ final class FeedReader {
         .thenComposeAsync(_ -> coordinator.awaitRunningAttempts(), leadership.getExecutor())
         .thenCompose(
             _ ->
-                budget.supplyRestartable(
-                    leadership.getEnvironment().getBulkPool(),
-                    memory -> scanChunks(query, memory)));
+                hasNoVerdict(query)
+                    ? CompletableFuture.completedFuture(
+                        FeedPage.newBuilder()
+                            .setAfter(query.getAfter())
+                            .setThrough(query.getThrough())
+                            .build())
+                    : budget.supplyRestartable(
+                        leadership.getEnvironment().getBulkPool(),
+                        memory -> scanChunks(query, memory)));
+  }
+
+  /** An idle shard answers without reading its store. */
+  private boolean hasNoVerdict(FeedQuery query) {
+    ShardCounters counters = leadership.getState().getCounters();
+    return query.getAfter() > 0
+        && query.getAfter() >= Math.max(counters.getClock(), counters.getHorizon());
   }
 
   private FeedPage scanChunks(FeedQuery query, MemoryAccount memory) {
@@ -60,6 +74,7 @@ final class FeedReader {
         state.checkRetained(query.getAfter());
       }
       FeedPage.Builder page = FeedPage.newBuilder().setAfter(Math.max(query.getAfter(), horizon));
+      int maxBytes = query.getMaxBytes() == 0 ? MAX_PAGE_BYTES : query.getMaxBytes();
       long byteCount = 0;
       int count = 0;
       for (StoredTransaction stored; (stored = cursor.readNext()) != null; ) {
@@ -69,7 +84,7 @@ final class FeedReader {
         }
         if (verdict.getTimestamp() > page.getAfter()
             && leadership.getRange().contains(verdict.getTransaction().getHomeKey())) {
-          if (count++ == query.getMaxCount() || byteCount >= MAX_PAGE_BYTES) {
+          if (count++ == query.getMaxCount() || byteCount >= maxBytes) {
             page.getKeysBuilder().setHasMore(true);
             return page.setThrough(verdict.getTimestamp() - 1).build();
           }

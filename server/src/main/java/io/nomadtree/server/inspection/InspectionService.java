@@ -59,6 +59,7 @@ public final class InspectionService {
   private final FeedReader feed;
   private final ConsumerRegistry consumers;
   private final ChangePublisher changes;
+  private final Notices notices;
   private final IdempotencySecret idempotencySecret;
   private final RetryLinkMigration retryLinks;
 
@@ -69,6 +70,7 @@ public final class InspectionService {
       ShardRouter router,
       MemoryBudget budget,
       RetryLinkMigration retryLinks,
+      Notices notices,
       BooleanSupplier awaitsRestore) {
     this.retryLinks = retryLinks;
     this.awaitsRestore = awaitsRestore;
@@ -79,6 +81,12 @@ public final class InspectionService {
     consumers = new ConsumerRegistry(leadership, gate);
     idempotencySecret = new IdempotencySecret(leadership);
     changes = new ChangePublisher(leadership, router);
+    this.notices = notices;
+    notices.addLeader(leadership.getShardId(), changes);
+  }
+
+  public void close() {
+    notices.removeLeader(leadership.getShardId());
   }
 
   public CompletableFuture<InspectionResponse> handle(InspectionRequest request) {
@@ -101,7 +109,10 @@ public final class InspectionService {
       case CONSUMERS -> consumers.update(request.getConsumers()).thenApply(response::setConsumers);
       case READ_LEASE ->
           consumers.renewLease(request.getReadLease()).thenApply(response::setHorizon);
-      case CHANGES -> changes.listChanges(request.getChanges()).thenApply(response::setChanges);
+      case CHANGES ->
+          changes
+              .listChanges(request.getChanges().getBatchNumber())
+              .thenApply(response::setChanges);
       case IDEMPOTENCY_SECRET ->
           idempotencySecret
               .loadOrStore(request.getIdempotencySecret())

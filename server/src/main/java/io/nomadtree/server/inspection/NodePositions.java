@@ -5,6 +5,7 @@ import io.nomadtree.server.proto.HeadersRequest;
 import io.nomadtree.server.proto.ShardRequest;
 import io.nomadtree.server.proto.ShardResponse;
 import io.nomadtree.server.rpc.Futures;
+import io.nomadtree.server.rpc.MissingShards;
 import io.nomadtree.server.rpc.ShardMap;
 import io.nomadtree.server.rpc.ShardRouter;
 import io.nomadtree.server.shard.PackedHistories;
@@ -19,10 +20,12 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,11 +38,20 @@ public final class NodePositions implements Ancestry {
   private static final int MAX_NODES_PER_CALL = 1000;
 
   private final ShardRouter router;
+  private final MissingShards missingShards;
+  private final Executor executor;
   private final long timestamp;
   private final Map<NodeId, NodeHistory> histories = new HashMap<>();
   private final Set<NodeId> missingNodes;
 
-  private NodePositions(ShardRouter router, Collection<NodeId> nodes, long timestamp) {
+  private NodePositions(
+      ShardRouter router,
+      MissingShards missingShards,
+      Collection<NodeId> nodes,
+      long timestamp,
+      Executor executor) {
+    this.executor = executor;
+    this.missingShards = missingShards;
     this.router = router;
     this.timestamp = timestamp;
     missingNodes = new LinkedHashSet<>(nodes);
@@ -50,13 +62,20 @@ public final class NodePositions implements Ancestry {
   /** Loads the headers up to {@code timestamp}, which is in the past. */
   public static CompletableFuture<NodePositions> load(
       ShardRouter router, Collection<NodeId> nodes, long timestamp, Executor executor) {
-    NodePositions positions = new NodePositions(router, nodes, timestamp);
+    return load(router, MissingShards.FORBIDDEN, nodes, timestamp, executor);
+  }
+
+  /** As the other overload. A node on a shard that is left out gets no headers. */
+  public static CompletableFuture<NodePositions> load(
+      ShardRouter router,
+      MissingShards missingShards,
+      Collection<NodeId> nodes,
+      long timestamp,
+      Executor executor) {
+    NodePositions positions = new NodePositions(router, missingShards, nodes, timestamp, executor);
     return Futures.repeat(
             executor,
-            () ->
-                router
-                    .route(positions::requestHeaders)
-                    .thenApplyAsync(positions::addHeaders, executor))
+            () -> router.route(positions::requestHeaders).thenApply(positions::addHeaders))
         .thenApply(_ -> positions);
   }
 
@@ -108,31 +127,49 @@ public final class NodePositions implements Ancestry {
     return path;
   }
 
-  private CompletableFuture<List<ShardResponse>> requestHeaders(ShardMap shardMap) {
-    Map<Integer, HeadersRequest.Builder> requests = new TreeMap<>();
+  private CompletableFuture<List<Map<NodeId, NodeHistory>>> requestHeaders(ShardMap shardMap) {
+    Map<Integer, List<NodeId>> nodesByShardId = new TreeMap<>();
     missingNodes.stream()
         .limit(MAX_NODES_PER_CALL)
         .forEach(
             node ->
-                requests
+                nodesByShardId
                     .computeIfAbsent(
-                        shardMap.getShardId(node.placementKey()),
-                        _ -> HeadersRequest.newBuilder().setMinimumTimestamp(timestamp))
-                    .addNodes(node.toBytes()));
-    List<CompletableFuture<ShardResponse>> responses = new ArrayList<>();
-    requests.forEach(
-        (shardId, request) ->
-            responses.add(
-                router.call(
-                    shardMap.getShard(shardId), ShardRequest.newBuilder().setHeaders(request))));
-    return Futures.collect(responses);
+                        shardMap.getShardId(node.placementKey()), _ -> new ArrayList<>())
+                    .add(node));
+    List<ShardMap.Shard> shards = nodesByShardId.keySet().stream().map(shardMap::getShard).toList();
+    List<CompletableFuture<ShardResponse>> responses =
+        router.callEach(
+            shards, shard -> createRequest(Objects.requireNonNull(nodesByShardId.get(shard.id()))));
+    List<CompletableFuture<Map<NodeId, NodeHistory>>> results = new ArrayList<>();
+    nodesByShardId.forEach(
+        (shardId, nodes) ->
+            results.add(
+                missingShards
+                    .recover(
+                        responses.get(results.size()),
+                        () -> shardId,
+                        ShardResponse.getDefaultInstance())
+                    .thenApplyAsync(response -> decodeHistories(response, nodes), executor)));
+    return Futures.collect(results);
+  }
+
+  private ShardRequest.Builder createRequest(List<NodeId> nodes) {
+    HeadersRequest.Builder request = HeadersRequest.newBuilder().setMinimumTimestamp(timestamp);
+    nodes.forEach(node -> request.addNodes(node.toBytes()));
+    return ShardRequest.newBuilder().setHeaders(request);
+  }
+
+  private static Map<NodeId, NodeHistory> decodeHistories(
+      ShardResponse response, List<NodeId> nodes) {
+    return response.hasHeaders()
+        ? PackedHistories.decode(response.getHeaders().getHistories())
+        : nodes.stream().collect(Collectors.toMap(node -> node, _ -> NodeHistory.EMPTY));
   }
 
   /** Returns whether nodes are still missing. */
-  private boolean addHeaders(List<ShardResponse> responses) {
-    for (ShardResponse response : responses) {
-      PackedHistories.decode(response.getHeaders().getHistories()).forEach(this::addHistory);
-    }
+  private boolean addHeaders(List<Map<NodeId, NodeHistory>> results) {
+    results.forEach(result -> result.forEach(this::addHistory));
     return !missingNodes.isEmpty();
   }
 

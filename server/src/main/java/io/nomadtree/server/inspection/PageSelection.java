@@ -29,6 +29,7 @@ public final class PageSelection {
   private final long[] byteCountsByShard;
   private long lastTimestamp;
   private boolean hasMore;
+  private boolean needsMoreKeys;
 
   /**
    * Takes the first of {@code keys}, which has one list for each shard, until they are {@code
@@ -60,6 +61,7 @@ public final class PageSelection {
       }
       boolean isFull = count + 1 == maxCount || byteCount > maxBytes;
       hasMore = (isLastOfShard && list.getHasMore()) || (isFull && !shards.isEmpty());
+      needsMoreKeys = hasMore && !isFull;
     }
   }
 
@@ -68,12 +70,13 @@ public final class PageSelection {
     return Math.min(maxCount, MAX_KEY_COUNT / map.shards().size());
   }
 
-  /** Sends {@code request}, which asks for up to {@code keyCount} keys, to all shards. */
+  /** Sends {@code request}, which asks for up to {@code keyCount} keys, to {@code shards}. */
   public static CompletableFuture<List<ShardResponse>> listKeys(
-      BudgetedCalls calls, ShardMap map, ShardRequest.Builder request, int keyCount) {
-    long maxBytes = (long) MAX_BYTES_PER_KEY * keyCount + FRAMING_BYTES;
-    return Futures.collect(
-        map.shards().stream().map(shard -> calls.call(shard, request, maxBytes)).toList());
+      BudgetedCalls calls,
+      List<ShardMap.Shard> shards,
+      ShardRequest.Builder request,
+      int keyCount) {
+    return calls.callEach(shards, request, (long) MAX_BYTES_PER_KEY * keyCount + FRAMING_BYTES);
   }
 
   /** Sends {@code request} to the shards that have a part of the page. */
@@ -91,6 +94,11 @@ public final class PageSelection {
   /** Returns that of the page's last transaction, or 0 if it has none. */
   public long getLastTimestamp() {
     return lastTimestamp;
+  }
+
+  /** Returns whether the page is not full, and ends with a list that is cut off. */
+  boolean needsMoreKeys() {
+    return needsMoreKeys;
   }
 
   public boolean hasMore() {

@@ -4,10 +4,9 @@ import io.nomadtree.core.NodeId;
 import io.nomadtree.server.proto.InspectionRequest;
 import io.nomadtree.server.proto.ShardRequest;
 import io.nomadtree.server.proto.TokenEndingList;
+import io.nomadtree.server.rpc.AnyShardCall;
 import io.nomadtree.server.rpc.Futures;
-import io.nomadtree.server.rpc.ShardMap;
 import io.nomadtree.server.rpc.ShardRouter;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -15,9 +14,6 @@ import java.util.concurrent.CompletableFuture;
  * those of its own data. Thread-safe.
  */
 public final class TokenEndingSource {
-  /** After this time without an answer from the preferred shard, all shards are asked. */
-  private static final long HEDGE_DELAY_MILLIS = 100;
-
   private final ShardRouter router;
   private volatile int preferredShardId;
 
@@ -28,42 +24,16 @@ public final class TokenEndingSource {
 
   /** Fails with {@code UNAVAILABLE} if no shard answers. */
   public CompletableFuture<TokenEndingList> readEndings(long knownDigest) {
-    CompletableFuture<TokenEndingList> result = new CompletableFuture<>();
-    var _ = askShard(preferredShardId, knownDigest, result);
-    var _ =
-        Futures.delay(router.getScheduler(), HEDGE_DELAY_MILLIS)
-            .thenCompose(
-                _ -> {
-                  List<ShardMap.Shard> shards =
-                      result.isDone() ? List.of() : router.getShardMap().shards();
-                  return Futures.collect(
-                      shards.stream()
-                          .map(shard -> askShard(shard.id(), knownDigest, result))
-                          .toList());
-                })
-            .whenComplete(
-                (_, _) -> {
-                  if (!result.isDone()) {
-                    result.completeExceptionally(
-                        Futures.createUnavailable(
-                            "no shard has a leader that this node can reach"));
-                  }
-                });
-    return result;
-  }
-
-  /** The returned future completes normally, also if the call fails. */
-  private CompletableFuture<Void> askShard(
-      int shardId, long knownDigest, CompletableFuture<TokenEndingList> result) {
     InspectionRequest.Builder request = InspectionRequest.newBuilder().setTokenEndings(knownDigest);
-    return router
-        .call(shardId, ShardRequest.newBuilder().setInspection(request))
-        .thenAccept(
-            response -> {
-              if (result.complete(response.getInspection().getTokenEndings())) {
-                preferredShardId = shardId;
+    return AnyShardCall.call(
+            router, preferredShardId, ShardRequest.newBuilder().setInspection(request))
+        .handle(
+            (answer, error) -> {
+              if (error != null) {
+                throw Futures.createUnavailable("no shard has a leader that this node can reach");
               }
-            })
-        .exceptionally(_ -> null);
+              preferredShardId = answer.shardId();
+              return answer.response().getInspection().getTokenEndings();
+            });
   }
 }

@@ -110,6 +110,7 @@ public final class NodeJson {
     } else {
       read.setNode(NodeId.parse(target).toBytes());
     }
+    read.setCoversOnlyResult(!request.hasValue("at"));
     request.findUnixMillis("at").ifPresent(read::setUnixMillis);
     if (!read.hasUnixMillis() && !request.isLatest("at")) {
       read.setTimestamp(request.getTimestamp("at")).setEpoch(request.getEpoch());

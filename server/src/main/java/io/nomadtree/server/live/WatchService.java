@@ -11,7 +11,9 @@ import io.nomadtree.server.api.ApiLimits;
 import io.nomadtree.server.auth.EndedTokens;
 import io.nomadtree.server.auth.Grants;
 import io.nomadtree.server.auth.Principal;
+import io.nomadtree.server.inspection.Notices;
 import io.nomadtree.server.proto.ChangedPaths;
+import io.nomadtree.server.proto.ShardNotice;
 import io.nomadtree.server.rpc.Futures;
 import io.nomadtree.server.rpc.ShardRouter;
 import io.nomadtree.server.runtime.Environment;
@@ -20,20 +22,22 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The live-update streams of one node. While it has any, it polls the shards for changed paths and
- * notifies the streams whose scope includes one. An idle stream costs one heartbeat every 20
+ * The live-update streams of one node. While it has any, it subscribes to the shards' changed paths
+ * and notifies the streams whose scope includes one. An idle stream costs one heartbeat every 20
  * seconds, and has no timer of its own. The public methods are thread-safe; all state is confined
  * to one scheduler.
  */
 public final class WatchService {
-  private static final long POLL_INTERVAL_MILLIS = 100;
+  private static final long TICK_MILLIS = 100;
   private static final long MIN_NOTIFICATION_INTERVAL_MILLIS = 500;
   private static final long HEARTBEAT_INTERVAL_MILLIS = ApiLimits.MAX_SILENCE_MILLIS;
 
@@ -75,7 +79,8 @@ public final class WatchService {
 
   private final Environment environment;
   private final Scheduler scheduler;
-  private final ShardPoller poller;
+  private final ShardRouter router;
+  private final Notices notices;
   private final SubscriptionIndex<Watcher> index = new SubscriptionIndex<>();
 
   /** Ordered by the time of the last frame. */
@@ -84,18 +89,18 @@ public final class WatchService {
   private final Map<Watcher, Long> pendingTimestamps = new LinkedHashMap<>();
   private Set<String> revokedSubjects = Set.of();
 
-  /** The streams that have not been checked against a list of revocations yet. */
-  private final Set<Watcher> uncheckedWatchers = new LinkedHashSet<>();
+  /** Null while there is no stream. */
+  private @Nullable ShardFollower follower;
 
   private long nameCount;
-  private int unansweredPollCount;
-  private boolean isPolling;
+  private int silentTickCount;
   private boolean isClosed;
 
-  public WatchService(ShardRouter router, Environment environment) {
+  public WatchService(ShardRouter router, Notices notices, Environment environment) {
+    this.router = router;
+    this.notices = notices;
     this.environment = environment;
     scheduler = environment.createScheduler("watch");
-    poller = new ShardPoller(router, scheduler, this::addChanges, this::endRevokedStreams);
   }
 
   /**
@@ -129,6 +134,10 @@ public final class WatchService {
       endForShutdown(watcher);
       return;
     }
+    if (revokedSubjects.contains(watcher.subject)) {
+      watcher.end.completeExceptionally(EndedTokens.createRevokedError(watcher.subject));
+      return;
+    }
     if (nameCount + watcher.countNames() > MAX_NAME_COUNT) {
       watcher.end.completeExceptionally(
           new NomadtreeException(
@@ -140,11 +149,13 @@ public final class WatchService {
     watcher.subscriptions.forEach(subscription -> index.addWatcher(subscription, watcher));
     watcher.lastFrameMillis = environment.getMonotonicMillis();
     watchers.add(watcher);
-    uncheckedWatchers.add(watcher);
     pendingTimestamps.put(watcher, UNKNOWN_TIMESTAMP);
     var _ = watcher.end.whenCompleteAsync((_, _) -> removeWatcher(watcher), scheduler);
-    if (!isPolling) {
-      poll();
+    if (follower == null) {
+      follower = new ShardFollower(router, scheduler, this::addChanges, this::endRevokedStreams);
+      silentTickCount = 0;
+      notices.setPathListener(received -> scheduler.execute(() -> addNotices(received)));
+      scheduler.schedule(this::runTick, TICK_MILLIS);
     }
   }
 
@@ -152,28 +163,30 @@ public final class WatchService {
     nameCount -= watcher.countNames();
     watcher.subscriptions.forEach(subscription -> index.removeWatcher(subscription, watcher));
     watchers.remove(watcher);
-    uncheckedWatchers.remove(watcher);
     pendingTimestamps.remove(watcher);
   }
 
-  private void poll() {
-    isPolling = !watchers.isEmpty();
-    if (isPolling) {
-      long nowMillis = environment.getMonotonicMillis();
-      scheduler.schedule(this::poll, POLL_INTERVAL_MILLIS);
-      endStreamsIfIsolated();
-      poller.pollShards(nowMillis, !uncheckedWatchers.isEmpty());
-      sendNotifications();
-      while (watchers.getFirst().lastFrameMillis <= nowMillis - HEARTBEAT_INTERVAL_MILLIS) {
-        sendFrame(watchers.getFirst(), WatchFrame.getDefaultInstance(), nowMillis);
-      }
+  private void runTick() {
+    if (watchers.isEmpty()) {
+      notices.setPathListener(null);
+      Objects.requireNonNull(follower).close();
+      follower = null;
+      revokedSubjects = Set.of();
+      return;
+    }
+    long nowMillis = environment.getMonotonicMillis();
+    scheduler.schedule(this::runTick, TICK_MILLIS);
+    endStreamsIfIsolated();
+    sendNotifications();
+    while (watchers.getFirst().lastFrameMillis <= nowMillis - HEARTBEAT_INTERVAL_MILLIS) {
+      sendFrame(watchers.getFirst(), WatchFrame.getDefaultInstance(), nowMillis);
     }
   }
 
-  /** Counts polls and not time, so that a pause of this process ends no stream. */
+  /** Counts ticks and not time, so that a pause of this process ends no stream. */
   private void endStreamsIfIsolated() {
-    if (++unansweredPollCount * POLL_INTERVAL_MILLIS > MAX_SILENCE_MILLIS) {
-      unansweredPollCount = 0;
+    if (++silentTickCount * TICK_MILLIS > MAX_SILENCE_MILLIS) {
+      silentTickCount = 0;
       NomadtreeException error =
           Futures.createUnavailable(
               "no shard has answered this node for " + MAX_SILENCE_MILLIS + " ms");
@@ -181,8 +194,14 @@ public final class WatchService {
     }
   }
 
+  private void addNotices(List<ShardNotice> received) {
+    silentTickCount = 0;
+    if (follower != null) {
+      received.forEach(follower::addNotice);
+    }
+  }
+
   private void addChanges(ChangedPaths changes) {
-    unansweredPollCount = 0;
     if (changes.getHasGap()) {
       watchers.forEach(watcher -> pendingTimestamps.put(watcher, UNKNOWN_TIMESTAMP));
     } else if (changes.getPathsCount() > 0) {
@@ -194,14 +213,12 @@ public final class WatchService {
   }
 
   private void endRevokedStreams(Set<String> subjects) {
-    for (Watcher watcher : revokedSubjects.containsAll(subjects) ? uncheckedWatchers : watchers) {
+    for (Watcher watcher : watchers) {
       if (subjects.contains(watcher.subject)) {
         watcher.end.completeExceptionally(EndedTokens.createRevokedError(watcher.subject));
       }
     }
     revokedSubjects = subjects;
-    uncheckedWatchers.clear();
-    sendNotifications();
   }
 
   private void sendNotifications() {
@@ -212,9 +229,7 @@ public final class WatchService {
   }
 
   private boolean trySendNotification(Watcher watcher, long timestamp, long nowMillis) {
-    if (nowMillis < watcher.nextNotificationMillis
-        || uncheckedWatchers.contains(watcher)
-        || watcher.end.isDone()) {
+    if (nowMillis < watcher.nextNotificationMillis || watcher.end.isDone()) {
       return false;
     }
     watcher.nextNotificationMillis = nowMillis + MIN_NOTIFICATION_INTERVAL_MILLIS;

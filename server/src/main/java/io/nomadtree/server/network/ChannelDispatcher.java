@@ -22,7 +22,8 @@ final class ChannelDispatcher {
           Channel.BULK,
           Channel.CLOCK,
           Channel.RELAY,
-          Channel.TOKEN_ENDINGS);
+          Channel.TOKEN_ENDINGS,
+          Channel.NOTICES);
 
   private static final Logger LOGGER = LoggerFactory.getLogger(ChannelDispatcher.class);
 

@@ -172,7 +172,8 @@ final class Node implements AutoCloseable {
                 .get(HANDOVER_TIMEOUT_SECONDS, TimeUnit.SECONDS));
 
     statusSource = service::describeNode;
-    WatchService watches = new WatchService(service.getReadServices().router(), environment);
+    WatchService watches =
+        new WatchService(service.getReadServices().router(), service.getNotices(), environment);
     ClusterMonitor monitor = new ClusterMonitor(service, environment, transport);
     SalvageService salvage =
         new SalvageService(nodeId, replication, service.getTopology(), environment.getBulkPool());
@@ -193,7 +194,11 @@ final class Node implements AutoCloseable {
                             monitor.listEndpoints())
                         .flatMap(List::stream)
                         .toList(),
-                    new BackOffice(service, service.getReadServices(), service.getArchiveGate())
+                    new BackOffice(
+                            service,
+                            service.getReadServices(),
+                            service.getNotices(),
+                            service.getArchiveGate())
                         .listEndpoints(),
                     watches::watch,
                     address ->

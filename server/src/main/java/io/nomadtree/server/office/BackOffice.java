@@ -4,7 +4,9 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.nomadtree.server.api.JsonEndpoint;
 import io.nomadtree.server.archive.ArchiveGate;
 import io.nomadtree.server.download.ReadServices;
+import io.nomadtree.server.inspection.Notices;
 import io.nomadtree.server.json.Arguments;
+import io.nomadtree.server.rpc.MissingShards;
 import io.nomadtree.server.sync.NodeService;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -22,27 +24,31 @@ public final class BackOffice {
 
   private final NodeService service;
   private final ReadServices reads;
+  private final Notices notices;
   private final ArchiveGate archiveGate;
   private final IdempotencyKeys idempotencyKeys = new IdempotencyKeys();
 
-  public BackOffice(NodeService service, ReadServices reads, ArchiveGate archiveGate) {
+  public BackOffice(
+      NodeService service, ReadServices reads, Notices notices, ArchiveGate archiveGate) {
     this.service = service;
     this.reads = reads;
+    this.notices = notices;
     this.archiveGate = archiveGate;
   }
 
   public List<JsonEndpoint> listEndpoints() {
     return List.of(
-        createGatedEndpoint(
+        createEndpoint(
             "POST /v1/transact",
-            (cluster, request) -> OnlineTransaction.transact(cluster, request, idempotencyKeys)),
+            (cluster, request) ->
+                OnlineTransaction.transact(cluster, request, idempotencyKeys, archiveGate)),
         createEndpoint("GET /v1/tree", TreeRequests::readTree),
         createEndpoint("GET /v1/nodes", TreeRequests::readNodes),
         createEndpoint("GET /v1/history", TreeRequests::readHistory),
         createEndpoint("GET /v1/diff", TreeDiff::readPage),
         createEndpoint(
             "GET /v1/feed",
-            (cluster, request) -> ChangeFeed.readPage(cluster, request, archiveGate)),
+            (cluster, request) -> ChangeFeed.readPage(cluster, request, notices, archiveGate)),
         createEndpoint("GET /v1/query", IndexRequests::queryIndex),
         createEndpoint("GET /v1/indexes", (cluster, _) -> IndexRequests.listIndexes(cluster)),
         createGatedEndpoint("POST /v1/indexes/create", IndexRequests::createIndex),
@@ -84,7 +90,13 @@ public final class BackOffice {
         route,
         (principal, request, memoryReserver) ->
             handler.handle(
-                new ClusterAccess(service, reads, VIRTUAL_THREADS, principal, memoryReserver),
+                new ClusterAccess(
+                    service,
+                    reads,
+                    VIRTUAL_THREADS,
+                    principal,
+                    memoryReserver,
+                    MissingShards.FORBIDDEN),
                 request));
   }
 }

@@ -1,5 +1,6 @@
 package io.nomadtree.server.office;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.protobuf.ByteString;
 import io.nomadtree.core.Limits;
 import io.nomadtree.core.NodeId;
@@ -14,6 +15,7 @@ import io.nomadtree.protocol.VerdictStatus;
 import io.nomadtree.server.auth.Grants;
 import io.nomadtree.server.auth.Principal;
 import io.nomadtree.server.commit.Trials;
+import io.nomadtree.server.download.LatestRead;
 import io.nomadtree.server.download.ReadServices;
 import io.nomadtree.server.download.SnapshotRead;
 import io.nomadtree.server.inspection.NodePositions;
@@ -31,6 +33,7 @@ import io.nomadtree.server.proto.TransactionIdList;
 import io.nomadtree.server.proto.Trial;
 import io.nomadtree.server.rpc.BudgetedCalls;
 import io.nomadtree.server.rpc.Futures;
+import io.nomadtree.server.rpc.MissingShards;
 import io.nomadtree.server.rpc.ShardMap;
 import io.nomadtree.server.runtime.MemoryBudget;
 import io.nomadtree.server.shard.Epochs;
@@ -67,13 +70,16 @@ import org.jspecify.annotations.Nullable;
  *
  * @param executor runs the continuations of long reads, off the pools of the sync path
  * @param memoryReserver see {@link io.nomadtree.server.api.JsonEndpoint.Handler}
+ * @param missingShards applies to paths, to transactions that are read by ID, and to {@link
+ *     #foldAll}
  */
 record ClusterAccess(
     NodeService service,
     ReadServices reads,
     Executor executor,
     Principal principal,
-    LongConsumer memoryReserver) {
+    LongConsumer memoryReserver,
+    MissingShards missingShards) {
   /** Of the answers to one round of comparisons, besides the last answer. */
   private static final int MAX_COMPARISON_BYTES = 4 << 20;
 
@@ -88,7 +94,46 @@ record ClusterAccess(
   }
 
   ClusterAccess withPrincipal(Principal other) {
-    return new ClusterAccess(service, reads, executor, other, memoryReserver);
+    return new ClusterAccess(service, reads, executor, other, memoryReserver, missingShards);
+  }
+
+  /**
+   * Returns the access for a listing, which leaves out unavailable shards if the request says so.
+   */
+  ClusterAccess forListing(Arguments request) {
+    return new ClusterAccess(
+        service,
+        reads,
+        executor,
+        principal,
+        memoryReserver,
+        new MissingShards(request.getFlag("partial")));
+  }
+
+  /** Adds {@code missingShards} to the reply of a listing that may lack some. */
+  ObjectNode addMissingShards(ObjectNode reply) {
+    if (missingShards.isAllowed()) {
+      missingShards.listShardIds().forEach(reply.putArray("missingShards")::add);
+    }
+    return reply;
+  }
+
+  /** Runs {@code read}, which has no side effect, as a {@link LatestRead}. */
+  <T> T readLatest(BiFunction<ClusterAccess, LatestRead.Attempt, T> read) {
+    return await(
+        LatestRead.run(
+            reads,
+            attempt -> {
+              ClusterAccess observed =
+                  new ClusterAccess(
+                      service,
+                      attempt.getServices(),
+                      executor,
+                      principal,
+                      memoryReserver,
+                      missingShards);
+              return CompletableFuture.supplyAsync(() -> read.apply(observed, attempt), executor);
+            }));
   }
 
   /** Reserves heap for a reply that holds so many bytes of messages, and characters, in all. */
@@ -236,7 +281,7 @@ record ClusterAccess(
 
   /** Checks no grants. */
   NodePositions loadPositions(Collection<NodeId> nodes, long timestamp) {
-    return await(NodePositions.load(reads.router(), nodes, timestamp, executor));
+    return await(NodePositions.load(reads.router(), missingShards, nodes, timestamp, executor));
   }
 
   /**
@@ -288,6 +333,7 @@ record ClusterAccess(
         reads.runBudgeted(
             calls ->
                 calls
+                    .withMissingShards(missingShards)
                     .callOwner(
                         placementKey, wrapRequest(request), BudgetedCalls.USUAL_RESPONSE_BYTES)
                     .thenApplyAsync(response -> reader.apply(response.getInspection()), executor)));
@@ -305,6 +351,7 @@ record ClusterAccess(
         (calls, shardMap) -> {
           T result = createResult.get();
           return calls
+              .withMissingShards(missingShards)
               .foldResponses(
                   shardMap.shards(),
                   wrapRequest(request),

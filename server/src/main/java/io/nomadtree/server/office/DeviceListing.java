@@ -24,7 +24,8 @@ final class DeviceListing {
 
   private DeviceListing() {}
 
-  static ObjectNode listDevices(ClusterAccess cluster, Arguments request) {
+  static ObjectNode listDevices(ClusterAccess caller, Arguments request) {
+    ClusterAccess cluster = caller.forListing(request);
     cluster.checkSupportOrAdministrator();
     String subject = request.getText("subject", "");
     String after = request.getText("after", "");
@@ -44,7 +45,7 @@ final class DeviceListing {
     List<DeviceEntry.Builder> page = entries.values().stream().limit(maxCount).toList();
     cluster.reserveReplyMemory(
         page.stream().mapToLong(entry -> entry.build().getSerializedSize()).sum(), 0);
-    ObjectNode reply = Json.createObject();
+    ObjectNode reply = cluster.addMissingShards(Json.createObject());
     reply
         .putArray("devices")
         .addAll(page.stream().map(entry -> formatDevice(cluster, entry)).toList());

@@ -7,17 +7,21 @@ import io.nomadtree.core.Hashes;
 import io.nomadtree.core.Limits;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.NomadtreeException;
+import io.nomadtree.core.OperationNodes;
 import io.nomadtree.core.TreePaths;
 import io.nomadtree.core.codec.TransactionFormat;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.Metadata;
 import io.nomadtree.protocol.Omission;
+import io.nomadtree.protocol.Operation;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.protocol.Verdict;
 import io.nomadtree.protocol.VerdictStatus;
+import io.nomadtree.server.archive.ArchiveGate;
 import io.nomadtree.server.auth.Principal;
 import io.nomadtree.server.commit.TransactionFinder;
+import io.nomadtree.server.download.LatestRead;
 import io.nomadtree.server.json.Arguments;
 import io.nomadtree.server.json.OperationParser;
 import io.nomadtree.server.json.TransactionJson;
@@ -26,8 +30,10 @@ import io.nomadtree.server.shard.TransactionStore;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Predicate;
 
 /**
@@ -48,13 +54,16 @@ final class OnlineTransaction {
   private static final List<String> NODE_KEYS = List.of("node", "parent", "target", "into", "ref");
 
   private final ClusterAccess cluster;
+  private final ArchiveGate archiveGate;
   private final Arguments request;
   private final List<JsonNode> operations;
   private final String key;
   private final TransactionId id;
   private final ByteString requestHash;
 
-  private OnlineTransaction(ClusterAccess cluster, Arguments request, IdempotencyKeys keys) {
+  private OnlineTransaction(
+      ClusterAccess cluster, Arguments request, IdempotencyKeys keys, ArchiveGate archiveGate) {
+    this.archiveGate = archiveGate;
     this.cluster = cluster;
     this.request = request;
     operations = request.getList("operations");
@@ -68,7 +77,8 @@ final class OnlineTransaction {
         ByteString.copyFrom(computeHash(request.formatCanonical()), 0, REQUEST_HASH_BYTES);
   }
 
-  static ObjectNode transact(ClusterAccess cluster, Arguments request, IdempotencyKeys keys) {
+  static ObjectNode transact(
+      ClusterAccess cluster, Arguments request, IdempotencyKeys keys, ArchiveGate archiveGate) {
     Principal caller = cluster.principal();
     if (caller.isSupport()
         && !caller.isAdministrator()
@@ -77,7 +87,7 @@ final class OnlineTransaction {
       throw new NomadtreeException(
           ErrorCode.NOT_AUTHORIZED, "the support role cannot send transactions");
     }
-    return new OnlineTransaction(cluster, request, keys).run(keys);
+    return new OnlineTransaction(cluster, request, keys, archiveGate).run(keys);
   }
 
   private ObjectNode run(IdempotencyKeys keys) {
@@ -90,7 +100,10 @@ final class OnlineTransaction {
     }
     Transaction transaction;
     try {
-      transaction = translateRequest();
+      transaction =
+          request.isLatest("base")
+              ? cluster.readLatest(this::translateOnLatest)
+              : translateRequest(cluster, cluster.getTimestamp(request, "base"));
     } catch (NomadtreeException e) {
       if (e.getCode() != ErrorCode.NOT_FOUND || !request.isLatest("base")) {
         throw e;
@@ -133,12 +146,27 @@ final class OnlineTransaction {
             .formatted(problem, key));
   }
 
-  private Transaction translateRequest() {
+  /** The commit also judges the nodes that the translation has not read, and their grants. */
+  private Transaction translateOnLatest(ClusterAccess reader, LatestRead.Attempt attempt) {
+    Transaction transaction = translateRequest(reader, attempt.getTimestamp());
+    Set<NodeId> nodes = new LinkedHashSet<>();
+    for (Operation operation : transaction.getOperationsList()) {
+      nodes.addAll(OperationNodes.listRequiredNodes(operation));
+      nodes.addAll(OperationNodes.listPinnedNodes(operation));
+    }
+    nodes.removeIf(node -> node.group() == id.getNonce());
+    nodes.forEach(node -> attempt.coverPartition(node.placementKey()));
+    if (!reader.principal().isAdministrator()) {
+      reader.loadPositions(nodes, attempt.getTimestamp());
+    }
+    return transaction;
+  }
+
+  private Transaction translateRequest(ClusterAccess reader, long base) {
     Metadata metadata = OperationParser.parseMetadata(request);
-    SnapshotTree snapshot =
-        new SnapshotTree(cluster, cluster.getTimestamp(request, "base"), MIN_OBSERVED_NODE_COUNT);
+    SnapshotTree snapshot = new SnapshotTree(reader, base, MIN_OBSERVED_NODE_COUNT);
     prefetchNodes(snapshot);
-    ServerDraft draft = new ServerDraft(cluster, id, new DraftTree(snapshot));
+    ServerDraft draft = new ServerDraft(reader, id, new DraftTree(snapshot));
     new OperationParser(draft, new HashMap<>()).appendOperations(operations);
     Transaction transaction =
         draft
@@ -197,6 +225,10 @@ final class OnlineTransaction {
   /** A failed transaction created no nodes. */
   private ObjectNode formatResult(List<ByteString> createdNodes, Verdict verdict) {
     ObjectNode reply = TransactionJson.formatVerdict(verdict);
+    if (archiveGate.hasArchive()) {
+      // No device can repeat this transaction after a restore.
+      reply.put("archived", ClusterAccess.await(archiveGate.holdReply(verdict.getTimestamp())));
+    }
     ObjectNode nodes = reply.putObject("nodes");
     if (verdict.getStatus() == VerdictStatus.COMMITTED && createdNodes.isEmpty()) {
       new PrunedCreations(cluster, verdict)

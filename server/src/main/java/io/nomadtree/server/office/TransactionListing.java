@@ -98,7 +98,9 @@ final class TransactionListing {
   }
 
   private static ObjectNode readPage(
-      ClusterAccess cluster, Arguments request, FindTransactionsRequest.Builder find) {
+      ClusterAccess caller, Arguments request, FindTransactionsRequest.Builder find) {
+    ClusterAccess cluster = caller.forListing(request);
+    find.setAllowsMissingShards(cluster.missingShards().isAllowed());
     cluster.checkSupportOrAdministrator();
     // In newest-first order, what comes after a timestamp is below it.
     long after = cluster.findTimestamp(request, "after").orElse(0);
@@ -112,6 +114,7 @@ final class TransactionListing {
         findTransactions(
             cluster.withPrincipal(Principal.createAdministrator(cluster.principal().subject())),
             find.setMaxRecordCount(request.getLimit(DEFAULT_RECORD_COUNT, MAX_RECORD_COUNT)));
+    cluster.missingShards().addShardIds(page.getMissingShardIdsList());
     List<Conflict> loaded = new ArrayList<>();
     List<TransactionRecord> records =
         loadConflicts(
@@ -134,7 +137,9 @@ final class TransactionListing {
         page.getHasMore() || coveredCount < page.getRecordsCount()
             ? page.getRecords(coveredCount - 1).getVerdict().getTimestamp()
             : 0;
-    return reply.put("nextAfter", ValueJson.formatTimestamp(lastTimestamp));
+    return cluster
+        .addMissingShards(reply)
+        .put("nextAfter", ValueJson.formatTimestamp(lastTimestamp));
   }
 
   /**

@@ -13,6 +13,7 @@ import io.nomadtree.protocol.Node;
 import io.nomadtree.protocol.ReadRequest;
 import io.nomadtree.protocol.ReadResponse;
 import io.nomadtree.protocol.TransactionId;
+import io.nomadtree.server.download.LatestRead;
 import io.nomadtree.server.inspection.NodePath;
 import io.nomadtree.server.inspection.NodePositions;
 import io.nomadtree.server.json.Arguments;
@@ -45,7 +46,15 @@ final class TreeRequests {
   private TreeRequests() {}
 
   static ObjectNode readTree(ClusterAccess cluster, Arguments request) {
-    ReadRequest.Builder read = NodeJson.parseReadRequest(request);
+    ReadRequest read = NodeJson.parseReadRequest(request).build();
+    return read.getCoversOnlyResult()
+        ? cluster.readLatest(
+            (observed, attempt) ->
+                readAllPages(observed, read.toBuilder().setTimestamp(attempt.getTimestamp())))
+        : readAllPages(cluster, read.toBuilder());
+  }
+
+  private static ObjectNode readAllPages(ClusterAccess cluster, ReadRequest.Builder read) {
     List<Node> nodes = new ArrayList<>();
     long byteCount = 0;
     ReplyMemory memory = new ReplyMemory(cluster);
@@ -83,18 +92,22 @@ final class TreeRequests {
 
   /** Lists versions newest first, back to the horizon or to the node's entry into the grants. */
   static ObjectNode readHistory(ClusterAccess cluster, Arguments request) {
-    int maxCount = request.getLimit(DEFAULT_VERSION_COUNT, MAX_VERSION_COUNT);
-    String position = request.getText("to", "");
+    if (!request.hasValue("to")) {
+      return cluster.readLatest(
+          (observed, attempt) -> readHistory(observed, request, attempt.getTimestamp(), ""));
+    }
+    String position = request.getText("to");
     String afterField = ChangeParts.parseAfterField(position);
     long to =
         afterField.isEmpty()
             ? cluster.getTimestamp(request, "to")
-            : ClusterAccess.await(
-                cluster
-                    .reads()
-                    .clock()
-                    .requirePast(
-                        Timestamps.parse(ChangeParts.removeSuffix(position)), request.getEpoch()));
+            : cluster.checkPast(Timestamps.parse(ChangeParts.removeSuffix(position)));
+    return readHistory(cluster, request, to, afterField);
+  }
+
+  private static ObjectNode readHistory(
+      ClusterAccess cluster, Arguments request, long to, String afterField) {
+    int maxCount = request.getLimit(DEFAULT_VERSION_COUNT, MAX_VERSION_COUNT);
     NodeId node = cluster.resolveLastHolder(request.getText("node"), to);
     String author = request.getText("author", "");
     String field = request.getText("field", "");
@@ -208,6 +221,7 @@ final class TreeRequests {
   }
 
   private static ReadResponse readPage(ClusterAccess cluster, ReadRequest.Builder read) {
-    return ClusterAccess.await(cluster.service().read(cluster.principal(), read.build()));
+    return ClusterAccess.await(
+        LatestRead.readPage(cluster.reads(), cluster.principal(), read.build()));
   }
 }

@@ -15,8 +15,10 @@ import java.util.stream.Stream;
  * The calls of one read to shards, which reserve the heap of each response before they are sent. A
  * shard whose response would exceed that sends only its size, and is asked again once the heap is
  * reserved. So a request must have no side effect. A response stays in the account. Thread-safe.
+ *
+ * @param missingShards a shard that it leaves out gets an empty response
  */
-public record BudgetedCalls(ShardRouter router, MemoryAccount memory) {
+public record BudgetedCalls(ShardRouter router, MemoryAccount memory, MissingShards missingShards) {
   /** Most responses of unknown size are smaller, and a read of this size never waits. */
   public static final int USUAL_RESPONSE_BYTES = 60 << 10;
 
@@ -25,6 +27,14 @@ public record BudgetedCalls(ShardRouter router, MemoryAccount memory) {
 
   /** A request to one shard, whose response usually has up to {@code expectedBytes}. */
   public record Call(ShardMap.Shard shard, ShardRequest.Builder request, long expectedBytes) {}
+
+  public BudgetedCalls(ShardRouter router, MemoryAccount memory) {
+    this(router, memory, MissingShards.FORBIDDEN);
+  }
+
+  public BudgetedCalls withMissingShards(MissingShards other) {
+    return new BudgetedCalls(router, memory, other);
+  }
 
   /** Replaces {@code response} by its size if that exceeds the limit in {@code request}. */
   public static ShardResponse limitResponse(ShardRequest request, ShardResponse response) {
@@ -36,14 +46,44 @@ public record BudgetedCalls(ShardRouter router, MemoryAccount memory) {
 
   public CompletableFuture<ShardResponse> callOwner(
       long placementKey, ShardRequest.Builder request, long expectedBytes) {
-    return callWithLimit(
-        limited -> router.callOwner(placementKey, limited), request, expectedBytes);
+    return missingShards.recover(
+        callWithLimit(limited -> router.callOwner(placementKey, limited), request, expectedBytes),
+        () -> router.getShardMap().getShardId(placementKey),
+        ShardResponse.getDefaultInstance());
   }
 
   /** As {@link ShardRouter#call(ShardMap.Shard, ShardRequest.Builder)}. */
   public CompletableFuture<ShardResponse> call(
       ShardMap.Shard shard, ShardRequest.Builder request, long expectedBytes) {
-    return callWithLimit(limited -> router.call(shard, limited), request, expectedBytes);
+    return recover(
+        shard, callWithLimit(limited -> router.call(shard, limited), request, expectedBytes));
+  }
+
+  /** As {@link ShardRouter#callEach}, with {@code expectedBytes} for each response. */
+  public CompletableFuture<List<ShardResponse>> callEach(
+      List<ShardMap.Shard> shards, ShardRequest.Builder request, long expectedBytes) {
+    memory.addBytes(shards.size() * MemoryBudget.estimateParsedBytes(expectedBytes));
+    ShardRequest.Builder limited = request.clone().setMaxResponseBytes(expectedBytes);
+    List<CompletableFuture<ShardResponse>> responses =
+        new ArrayList<>(router.callEach(shards, _ -> limited));
+    for (int index = 0; index < shards.size(); index++) {
+      ShardMap.Shard shard = shards.get(index);
+      responses.set(
+          index,
+          recover(shard, responses.get(index))
+              .thenApply(response -> releaseUnused(response, expectedBytes))
+              .thenCompose(
+                  response ->
+                      response.hasRequiredBytes()
+                          ? call(shard, request, addSlack(response))
+                          : CompletableFuture.completedFuture(response)));
+    }
+    return Futures.collect(responses);
+  }
+
+  private CompletableFuture<ShardResponse> recover(
+      ShardMap.Shard shard, CompletableFuture<ShardResponse> call) {
+    return missingShards.recover(call, shard::id, ShardResponse.getDefaultInstance());
   }
 
   /**
@@ -60,12 +100,7 @@ public record BudgetedCalls(ShardRouter router, MemoryAccount memory) {
       List<ShardMap.Shard> batch =
           shards.subList(first, Math.min(shards.size(), first + MAX_CONCURRENT_CALL_COUNT));
       done =
-          done.thenCompose(
-                  _ ->
-                      Futures.collect(
-                          batch.stream()
-                              .map(shard -> call(shard, request, expectedBytes))
-                              .toList()))
+          done.thenCompose(_ -> callEach(batch, request, expectedBytes))
               .thenAccept(
                   responses -> {
                     responses.forEach(consumer);
@@ -132,12 +167,12 @@ public record BudgetedCalls(ShardRouter router, MemoryAccount memory) {
       long maxBytes) {
     memory.addBytes(MemoryBudget.estimateParsedBytes(maxBytes));
     return send.apply(request.clone().setMaxResponseBytes(maxBytes))
-        .thenApply(
-            response -> {
-              memory.subtractBytes(
-                  MemoryBudget.estimateParsedBytes(maxBytes - response.getSerializedSize()));
-              return response;
-            });
+        .thenApply(response -> releaseUnused(response, maxBytes));
+  }
+
+  private ShardResponse releaseUnused(ShardResponse response, long maxBytes) {
+    memory.subtractBytes(MemoryBudget.estimateParsedBytes(maxBytes - response.getSerializedSize()));
+    return response;
   }
 
   /** The next response can be a little larger, if it shows the latest state. */

@@ -65,6 +65,11 @@ public final class Futures {
     return error.getCode() == ErrorCode.UNAVAILABLE && !(error instanceof StaleShardMapException);
   }
 
+  static boolean isShardUnavailable(Throwable failure) {
+    Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+    return cause instanceof NomadtreeException error && isShardUnavailable(error);
+  }
+
   /** Completes with all results in order, once all of {@code futures} have completed. */
   public static <T> CompletableFuture<List<T>> collect(List<CompletableFuture<T>> futures) {
     return CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new))

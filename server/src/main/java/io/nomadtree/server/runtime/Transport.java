@@ -21,7 +21,8 @@ public interface Transport {
     MONITORING,
     CLOCK,
     RELAY,
-    TOKEN_ENDINGS
+    TOKEN_ENDINGS,
+    NOTICES
   }
 
   /** Called by the thread that reads all sockets, so it must not block. */

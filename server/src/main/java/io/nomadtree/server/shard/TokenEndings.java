@@ -47,6 +47,10 @@ public final class TokenEndings {
         .build();
   }
 
+  public synchronized long getDigest() {
+    return digest;
+  }
+
   boolean isRevoked(String subject) {
     return revokedSubjects.contains(subject);
   }

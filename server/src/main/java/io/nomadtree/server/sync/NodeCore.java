@@ -32,12 +32,14 @@ import io.nomadtree.server.commit.DecisionListeners;
 import io.nomadtree.server.commit.EvaluationMemory;
 import io.nomadtree.server.commit.FailureReasons;
 import io.nomadtree.server.download.ClusterClock;
+import io.nomadtree.server.download.LatestRead;
 import io.nomadtree.server.download.PageCache;
 import io.nomadtree.server.download.ReadServices;
 import io.nomadtree.server.download.SnapshotRead;
 import io.nomadtree.server.download.StepCache;
 import io.nomadtree.server.download.TokenSigner;
 import io.nomadtree.server.index.IndexQuery;
+import io.nomadtree.server.inspection.Notices;
 import io.nomadtree.server.proto.BackupRequest;
 import io.nomadtree.server.proto.BackupResponse;
 import io.nomadtree.server.rpc.Futures;
@@ -76,6 +78,7 @@ public final class NodeCore implements NodeService {
   private final ClusterTime time;
   private final ArchiveSettings archive;
   private final ArchiveGate archiveGate;
+  private final Notices notices;
 
   /** Starts this node's replicas. */
   public NodeCore(NodeResources node, byte[] clusterKey, NodeSettings settings) {
@@ -98,6 +101,8 @@ public final class NodeCore implements NodeService {
             pages,
             environment.getCommitPool(),
             new MemoryBudget("reads", settings.evaluationBytes() / 2));
+    notices = new Notices(nodeId, router, environment, node.transport());
+    notices.start();
     archive = settings.archive();
     archiveGate = new ArchiveGate(router, services.clock(), archive);
     DecisionListeners listeners = new DecisionListeners(environment.nextRandomLong());
@@ -113,6 +118,7 @@ public final class NodeCore implements NodeService {
             router,
             time,
             services.clock(),
+            notices,
             new AncestorCache(router, time),
             new SourceCache(router),
             listeners,
@@ -166,6 +172,10 @@ public final class NodeCore implements NodeService {
     return archiveGate;
   }
 
+  public Notices getNotices() {
+    return notices;
+  }
+
   public Topology getTopology() {
     return topology;
   }
@@ -216,7 +226,7 @@ public final class NodeCore implements NodeService {
 
   @Override
   public CompletableFuture<ReadResponse> read(Principal principal, ReadRequest request) {
-    return start(() -> SnapshotRead.run(services, principal, request));
+    return start(() -> LatestRead.readPage(services, principal, request));
   }
 
   @Override
@@ -244,7 +254,7 @@ public final class NodeCore implements NodeService {
                   .setMaxRecordCount(maxCount)
                   .setReason(FailureReasons.parseReason(request.getReason()))
                   .build();
-          return services.runBudgeted(calls -> new TransactionSearch(calls, find).findPage());
+          return services.runBudgeted(calls -> TransactionSearch.findPage(calls, find));
         });
   }
 

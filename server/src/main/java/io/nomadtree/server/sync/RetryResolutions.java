@@ -11,6 +11,7 @@ import io.nomadtree.protocol.Verdict;
 import io.nomadtree.protocol.VerdictStatus;
 import io.nomadtree.server.proto.FindDetail;
 import io.nomadtree.server.proto.ShardRequest;
+import io.nomadtree.server.rpc.MissingShards;
 import io.nomadtree.server.rpc.ShardRouter;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,9 +26,9 @@ final class RetryResolutions {
 
   /** Reads one first attempt at a time, because its shard decompresses a chunk for each. */
   static CompletableFuture<FindTransactionsResponse> addResolutions(
-      ShardRouter router, FindTransactionsResponse page) {
+      ShardRouter router, MissingShards missingShards, FindTransactionsResponse page) {
     FindTransactionsResponse.Builder result = page.toBuilder();
-    CompletableFuture<Void> done = CompletableFuture.completedFuture(null);
+    CompletableFuture<?> done = CompletableFuture.completedFuture(null);
     for (TransactionRecord.Builder record : result.getRecordsBuilderList()) {
       Transaction retry = record.getTransaction();
       if (retry.hasFirstAttempt()
@@ -37,10 +38,14 @@ final class RetryResolutions {
         done =
             done.thenCompose(
                 _ ->
-                    forResolved(
-                        router,
-                        retry.getFirstAttempt(),
-                        first -> record.setResolution(first.getResolution())));
+                    missingShards.recover(
+                        forResolved(
+                                router,
+                                retry.getFirstAttempt(),
+                                first -> record.setResolution(first.getResolution()))
+                            .thenApply(_ -> true),
+                        () -> router.getShardMap().getShardId(retry.getFirstAttempt().getHomeKey()),
+                        false));
       }
     }
     return done.thenApply(_ -> result.build());

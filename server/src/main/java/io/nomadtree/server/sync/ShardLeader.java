@@ -21,6 +21,7 @@ import io.nomadtree.server.download.ScanService;
 import io.nomadtree.server.download.StepCache;
 import io.nomadtree.server.index.IndexService;
 import io.nomadtree.server.inspection.InspectionService;
+import io.nomadtree.server.inspection.Notices;
 import io.nomadtree.server.migration.LayoutMigration;
 import io.nomadtree.server.migration.LegacyTransactionIds;
 import io.nomadtree.server.migration.RetryLinkMigration;
@@ -65,6 +66,7 @@ final class ShardLeader {
       ShardRouter router,
       ClusterTime time,
       ClusterClock clock,
+      Notices notices,
       AncestorCache ancestors,
       SourceCache sources,
       DecisionListeners listeners,
@@ -134,7 +136,14 @@ final class ShardLeader {
     retryLinks = new RetryLinkMigration(leadership, router, backups::awaitsRestore);
     inspection =
         new InspectionService(
-            leadership, gate, coordinator, router, readMemory, retryLinks, backups::awaitsRestore);
+            leadership,
+            gate,
+            coordinator,
+            router,
+            readMemory,
+            retryLinks,
+            shared.notices,
+            backups::awaitsRestore);
     retries = new RetryService(leadership, router, shared.clock);
     indexes = new IndexService(leadership, gate, router, backups::awaitsRestore);
     meter = new ShardMeter(leadership, backups::awaitsRestore);
@@ -166,6 +175,7 @@ final class ShardLeader {
     coordinator.close();
     archiver.close();
     maintainer.close();
+    inspection.close();
   }
 
   /** The future can complete on any thread, and need not complete once the term has ended. */

@@ -8,6 +8,7 @@ import io.nomadtree.server.proto.FindDetail;
 import io.nomadtree.server.proto.ShardRequest;
 import io.nomadtree.server.proto.ShardResponse;
 import io.nomadtree.server.rpc.BudgetedCalls;
+import io.nomadtree.server.rpc.MissingShards;
 import io.nomadtree.server.rpc.ShardMap;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -19,10 +20,17 @@ import java.util.concurrent.CompletableFuture;
  */
 record TransactionSearch(BudgetedCalls calls, FindTransactionsRequest request) {
 
-  CompletableFuture<FindTransactionsResponse> findPage() {
-    return (request.hasTransaction() ? findById() : calls.router().route(this::findOnAllShards))
+  static CompletableFuture<FindTransactionsResponse> findPage(
+      BudgetedCalls strictCalls, FindTransactionsRequest request) {
+    MissingShards missing = new MissingShards(request.getAllowsMissingShards());
+    BudgetedCalls calls = strictCalls.withMissingShards(missing);
+    // An empty answer for one ID would say that the transaction has no verdict.
+    return (request.hasTransaction()
+            ? new TransactionSearch(strictCalls, request).findById()
+            : calls.router().route(new TransactionSearch(calls, request)::findOnAllShards))
         .thenCompose(page -> WaitingAttempts.addTransactions(calls, page))
-        .thenCompose(page -> RetryResolutions.addResolutions(calls.router(), page));
+        .thenCompose(page -> RetryResolutions.addResolutions(calls.router(), missing, page))
+        .thenApply(page -> page.toBuilder().addAllMissingShardIds(missing.listShardIds()).build());
   }
 
   private CompletableFuture<FindTransactionsResponse> findById() {
@@ -40,7 +48,7 @@ record TransactionSearch(BudgetedCalls calls, FindTransactionsRequest request) {
         ShardRequest.newBuilder()
             .setFind(request.toBuilder().setMaxRecordCount(keyCount))
             .setFindDetail(FindDetail.KEYS);
-    return PageSelection.listKeys(calls, map, listing, keyCount)
+    return PageSelection.listKeys(calls, map.shards(), listing, keyCount)
         .thenCompose(
             responses ->
                 loadPage(

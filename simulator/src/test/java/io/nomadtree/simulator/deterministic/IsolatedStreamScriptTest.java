@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.nomadtree.protocol.Subscription;
 import io.nomadtree.protocol.WatchRequest;
 import io.nomadtree.server.live.WatchService;
-import io.nomadtree.server.rpc.ShardRouter;
+import io.nomadtree.server.sync.NodeCore;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -13,11 +13,14 @@ import org.junit.jupiter.api.Test;
 class IsolatedStreamScriptTest extends ScriptedTestBase {
   @Test
   void endsAStreamOnlyOnceItsNodeReachesNoShard() {
-    ShardRouter router = cluster.findNode(cluster.getUrls().getFirst()).getReadServices().router();
+    NodeCore node = cluster.findNode(cluster.getUrls().getFirst());
     WatchRequest request =
         WatchRequest.newBuilder().addSubscriptions(Subscription.newBuilder().setPath("/")).build();
     CompletableFuture<Void> stream =
-        new WatchService(router, simulation.getNode(1).getProcess())
+        new WatchService(
+                node.getReadServices().router(),
+                node.getNotices(),
+                simulation.getNode(1).getProcess())
             .watch(SimulatedCluster.OPERATOR, request, _ -> {});
 
     simulation.getNode(2).pause();

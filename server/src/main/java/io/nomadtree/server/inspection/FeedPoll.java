@@ -1,0 +1,108 @@
+package io.nomadtree.server.inspection;
+
+import io.nomadtree.server.download.LatestRead;
+import io.nomadtree.server.download.ReadServices;
+import io.nomadtree.server.proto.FeedPage;
+import io.nomadtree.server.proto.FeedQuery;
+import io.nomadtree.server.rpc.Futures;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The pages of the feed for one request. While the request waits for a verdict it calls no shard:
+ * their {@link Notices} wake it. Its methods run one at a time.
+ */
+public final class FeedPoll {
+  /** Between two pages, if the first had nothing for the reader. */
+  private static final long MIN_INTERVAL_MILLIS = 100;
+
+  /** Yields the timestamp up to which the feed may deliver, which is at most {@code latest}. */
+  public interface Gate {
+    CompletableFuture<Long> limitFeed(long latest, boolean isUrgent);
+  }
+
+  private final ReadServices reads;
+  private final Notices notices;
+  private final Gate gate;
+  private final String subject;
+  private final int maxCount;
+  private final long waitMillis;
+  private final long deadlineMillis;
+  private long latest;
+  private long lastPageMillis;
+
+  /** Only a request that does not wait confirms that its page has every acknowledged commit. */
+  public FeedPoll(
+      ReadServices reads,
+      Notices notices,
+      Gate gate,
+      String subject,
+      int maxCount,
+      long waitMillis) {
+    this.reads = reads;
+    this.notices = notices;
+    this.gate = gate;
+    this.subject = subject;
+    this.maxCount = maxCount;
+    this.waitMillis = waitMillis;
+    deadlineMillis = getNowMillis() + waitMillis;
+  }
+
+  /** Yields the first verdicts after {@code position}. */
+  public CompletableFuture<FeedPage> readFirstPage(long position) {
+    return (waitMillis == 0 ? reads.clock().probeAll() : guessLatest())
+        .thenCompose(timestamp -> readPage(position, timestamp, /* isUrgent= */ true));
+  }
+
+  /** Yields true once a verdict can follow {@code position}, or false at the deadline. */
+  public CompletableFuture<Boolean> awaitVerdict(long position) {
+    if (getNowMillis() >= deadlineMillis || hasMore(position)) {
+      return CompletableFuture.completedFuture(getNowMillis() < deadlineMillis);
+    }
+    long pauseMillis = Math.max(0, lastPageMillis + MIN_INTERVAL_MILLIS - getNowMillis());
+    return Futures.delay(reads.router().getScheduler(), pauseMillis)
+        .thenCompose(
+            _ -> notices.awaitClockAbove(position, Math.max(0, deadlineMillis - getNowMillis())))
+        .thenApply(
+            clock -> {
+              reads.clock().observe(clock);
+              return clock > position;
+            });
+  }
+
+  public CompletableFuture<FeedPage> readNextPage(long position) {
+    return guessLatest()
+        .thenCompose(timestamp -> readPage(position, timestamp, /* isUrgent= */ false));
+  }
+
+  /** Returns whether the last page was cut off before what the feed could have delivered. */
+  public boolean hasMore(long position) {
+    return position < latest;
+  }
+
+  private CompletableFuture<Long> guessLatest() {
+    return CompletableFuture.completedFuture(LatestRead.guessTimestamp(reads.clock()));
+  }
+
+  private CompletableFuture<FeedPage> readPage(long position, long timestamp, boolean isUrgent) {
+    return gate.limitFeed(timestamp, isUrgent)
+        .thenCompose(
+            through -> {
+              latest = through;
+              lastPageMillis = getNowMillis();
+              FeedQuery query =
+                  FeedQuery.newBuilder()
+                      .setAfter(position)
+                      .setThrough(through)
+                      .setMaxCount(maxCount)
+                      .build();
+              return through <= position
+                  ? CompletableFuture.completedFuture(
+                      FeedPage.newBuilder().setAfter(position).setThrough(position).build())
+                  : reads.runBudgeted(calls -> FeedMerger.readPage(calls, subject, query));
+            });
+  }
+
+  private long getNowMillis() {
+    return reads.clock().getMonotonicMillis();
+  }
+}
