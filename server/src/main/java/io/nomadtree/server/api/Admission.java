@@ -39,6 +39,15 @@ final class Admission {
   /** A reader can lose its buffer to another after the stall timeout divided by this. */
   private static final int EVICTION_TIMEOUT_DIVISOR = 12;
 
+  /** An operation takes about as long as this many bytes of a request or reply. */
+  private static final long COST_BYTES_PER_OPERATION = 2 << 10;
+
+  /** A subject is alone if no other has sent a request for this long. */
+  private static final long CONTENTION_MILLIS = 5000;
+
+  /** The subject of the last request, and the time until which other subjects count as active. */
+  private record Activity(String subject, long millis, long contendedUntilMillis) {}
+
   /** Identifies the requests of one client across its reconnections. */
   private record ClientKey(String subject, long id) {}
 
@@ -68,6 +77,7 @@ final class Admission {
               .asMap());
 
   private volatile int connectionLimit;
+  private volatile @Nullable Activity lastActivity;
 
   Admission(ApiLimits limits, LongSupplier monotonicMillis) {
     connectionLimit = limits.maxConnections();
@@ -119,12 +129,31 @@ final class Admission {
     }
     long nowMillis = monotonicMillis.getAsLong();
     synchronized (quotasBySubject) {
+      lastActivity =
+          new Activity(principal.subject(), nowMillis, findContentionEnd(principal.subject()));
       return new Ticket(
           quotasBySubject
               .computeIfAbsent(
-                  principal.subject(), subject -> new SubjectQuota(subject, limits, nowMillis))
+                  principal.subject(),
+                  subject ->
+                      new SubjectQuota(
+                          subject,
+                          limits,
+                          () -> monotonicMillis.getAsLong() >= findContentionEnd(subject),
+                          nowMillis))
               .admitRequest(nowMillis));
     }
+  }
+
+  /** Returns the time from which {@code subject} is alone, unless another sends a request. */
+  private long findContentionEnd(String subject) {
+    Activity last = lastActivity;
+    if (last == null) {
+      return Long.MIN_VALUE;
+    }
+    return last.subject.equals(subject)
+        ? last.contendedUntilMillis
+        : last.millis + CONTENTION_MILLIS;
   }
 
   /** Applies what changes with time. Call it several times a second. */
@@ -215,6 +244,11 @@ final class Admission {
               connection.abortConnection();
             }
           };
+    }
+
+    /** Adds the operations of an upload to the request's cost. */
+    void countOperations(long operationCount) {
+      costBytes += COST_BYTES_PER_OPERATION * operationCount;
     }
 
     /** Accounts for {@code byteCount} more bytes of heap, which the caller then allocates. */

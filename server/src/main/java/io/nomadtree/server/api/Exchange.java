@@ -310,6 +310,7 @@ final class Exchange {
   private CompletableFuture<SyncInput> admitSync(
       NodeService service, Upload upload, SyncInput input, SyncPermits permits) {
     allowEviction(upload, input.request().getHomeKey());
+    input.transactions().forEach(work -> upload.ticket.countOperations(work.operationCount()));
     CompletableFuture<Void> wait = permits.beginUpload(input, service, upload.body.length);
     return wait == null
         ? CompletableFuture.completedFuture(input)

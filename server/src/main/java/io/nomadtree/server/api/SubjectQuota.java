@@ -7,13 +7,15 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 
 /**
  * The request rate, concurrency and cost of one subject. Thread-safe.
  *
- * <p>A request's cost is the bytes that it reserves. It is known only at the end, so a request
- * starts with the cost of the subject's recent ones as a deposit. A subject whose balance is used
- * up runs one request at a time, and its others wait before their bodies are read.
+ * <p>A request's cost is the bytes that it reserves, and an equivalent for its operations. It is
+ * known only at the end, so a request starts with the cost of the subject's recent ones as a
+ * deposit. Once the balance is used up, concurrent requests wait before their bodies are read. A
+ * client that sends one request at a time never waits.
  */
 final class SubjectQuota {
   /** Also the highest balance. It is about a quarter of what a core can decode or encode. */
@@ -65,6 +67,7 @@ final class SubjectQuota {
 
   private final String subject;
   private final ApiLimits limits;
+  private final BooleanSupplier isAlone;
   private final Deque<Request> waitingRequests = new ArrayDeque<>(0);
   private double availableRequestCount;
   private long balanceBytes = COST_BYTES_PER_SECOND;
@@ -73,7 +76,9 @@ final class SubjectQuota {
   private int admittedCount;
   private int runningCount;
 
-  SubjectQuota(String subject, ApiLimits limits, long nowMillis) {
+  /** While {@code isAlone}, no other subject needs the node, so one request always runs. */
+  SubjectQuota(String subject, ApiLimits limits, BooleanSupplier isAlone, long nowMillis) {
+    this.isAlone = isAlone;
     this.subject = subject;
     this.limits = limits;
     availableRequestCount = limits.maxRequestsPerSecondPerSubject();
@@ -92,7 +97,7 @@ final class SubjectQuota {
     availableRequestCount--;
     admittedCount++;
     Request request = new Request();
-    if (waitingRequests.isEmpty() && canStartRequest()) {
+    if (waitingRequests.isEmpty() && (runningCount == 0 || balanceBytes > 0)) {
       takeDeposit(request);
       request.start.complete(null);
     } else {
@@ -107,7 +112,7 @@ final class SubjectQuota {
     synchronized (this) {
       while (!waitingRequests.isEmpty()) {
         refill(nowMillis);
-        if (!canStartRequest()) {
+        if (balanceBytes <= 0 && (runningCount > 0 || !isAlone.getAsBoolean())) {
           break;
         }
         started.add(waitingRequests.remove());
@@ -120,10 +125,6 @@ final class SubjectQuota {
   /** Returns whether a new quota can replace this one. */
   synchronized boolean isIdle(long nowMillis) {
     return admittedCount == 0 && nowMillis - lastRefillMillis > IDLE_TIMEOUT_MILLIS;
-  }
-
-  private boolean canStartRequest() {
-    return runningCount == 0 || balanceBytes > 0;
   }
 
   private void takeDeposit(Request request) {

@@ -105,6 +105,27 @@ class AdmissionTest {
   }
 
   @Test
+  void pacesConcurrentUploadsWhileAnotherSubjectIsActiveButNoSequentialOnes() {
+    Admission defaults = new Admission(ApiLimits.createDefault(), () -> nowMillis);
+    List<Ticket> flood = IntStream.range(0, 48).mapToObj(_ -> defaults.admitRequest(REP)).toList();
+
+    for (int endedCount = 0; nowMillis < 10_000; nowMillis += 250) {
+      Ticket sequential = defaults.admitRequest(OTHER);
+      assertThat(sequential.getStart()).isDone();
+      sequential.countOperations(100_000);
+      sequential.release();
+      defaults.applyTimeouts();
+      for (; endedCount < countStarted(flood); endedCount++) {
+        flood.get(endedCount).countOperations(4096);
+        flood.get(endedCount).release();
+      }
+    }
+
+    // Each takes half a second of the budget.
+    assertThat(countStarted(flood)).isBetween(20L, 24L);
+  }
+
+  @Test
   void runsTheCheapRequestsOfOneSubjectConcurrently() {
     Admission defaults = new Admission(ApiLimits.createDefault(), () -> nowMillis);
     List<Ticket> burst = IntStream.range(0, 48).mapToObj(_ -> defaults.admitRequest(REP)).toList();
