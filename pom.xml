@@ -24,6 +24,7 @@
     <module>server</module>
     <module>admin</module>
     <module>importer</module>
+    <module>mirror</module>
     <module>simulator</module>
     <module>cli</module>
     <module>bench</module>
@@ -51,6 +52,16 @@
         <groupId>io.nomadtree</groupId>
         <artifactId>nomadtree-importer</artifactId>
         <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.nomadtree</groupId>
+        <artifactId>nomadtree-mirror</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.postgresql</groupId>
+        <artifactId>postgresql</artifactId>
+        <version>42.7.15</version>
       </dependency>
       <dependency>
         <groupId>io.nomadtree</groupId>

@@ -32,7 +32,7 @@ build_tools() {
     cp -p "$1/build.stamp" "$stamp_file"
   fi
   mkdir "$1/jars"
-  cp "$root_directory"/{protocol,core,client,server,admin,simulator,bench}/target/nomadtree-*[0-9].jar "$1/jars"
+  cp "$root_directory"/{protocol,core,client,server,admin,mirror,simulator,bench}/target/nomadtree-*[0-9].jar "$1/jars"
   BENCH_CLASS_PATH=$(printf '%s:' "$1"/jars/*.jar)$(<"$root_directory/bench/target/dependencies.classpath")
   export BENCH_CLASS_PATH
 }

@@ -47,7 +47,10 @@
     <dependency>
       <groupId>org.postgresql</groupId>
       <artifactId>postgresql</artifactId>
-      <version>42.7.15</version>
+    </dependency>
+    <dependency>
+      <groupId>io.nomadtree</groupId>
+      <artifactId>nomadtree-mirror</artifactId>
     </dependency>
     <dependency>
       <groupId>tools.profiler</groupId>

@@ -16,6 +16,10 @@
     </dependency>
     <dependency>
       <groupId>io.nomadtree</groupId>
+      <artifactId>nomadtree-mirror</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.nomadtree</groupId>
       <artifactId>nomadtree-simulator</artifactId>
     </dependency>
     <dependency>

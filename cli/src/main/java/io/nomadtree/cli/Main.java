@@ -10,6 +10,7 @@ import io.nomadtree.cli.office.DiffCommand;
 import io.nomadtree.cli.office.FeedCommand;
 import io.nomadtree.cli.office.HistoryCommand;
 import io.nomadtree.cli.office.IndexCommand;
+import io.nomadtree.cli.office.MirrorCommand;
 import io.nomadtree.cli.office.NormalizeNamesCommand;
 import io.nomadtree.cli.office.QueryCommand;
 import io.nomadtree.cli.office.RulesCommand;
@@ -50,6 +51,7 @@ import picocli.CommandLine.ScopeType;
       HistoryCommand.class,
       DiffCommand.class,
       FeedCommand.class,
+      MirrorCommand.class,
       QueryCommand.class,
       IndexCommand.class,
       RulesCommand.class,

@@ -23,7 +23,7 @@ import picocli.CommandLine.Parameters;
 @SuppressWarnings("NullAway.Init")
 final class BenchmarkOptions {
   @Option(names = "--workload-directory", hidden = true, required = true)
-  private Path workloadDirectory;
+  Path workloadDirectory;
 
   @Option(names = "--temporary-directory", hidden = true, required = true)
   Path temporaryDirectory;

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.nomadtree.bench.workload.Profiler;
+import io.nomadtree.simulator.fleet.StormObserver;
 import io.nomadtree.simulator.report.Percentiles;
 import io.nomadtree.simulator.report.Report;
 import io.nomadtree.simulator.workload.Workload;
@@ -42,6 +43,12 @@ public final class SyncBenchmark implements Callable<Integer> {
   @Option(names = "--feed", description = "Add a consumer of the feed.")
   private boolean hasFeedConsumer;
 
+  @Option(names = "--indexes", description = "Declare indexes on phone numbers and order statuses.")
+  private boolean hasIndexes;
+
+  @Option(names = "--mirror", description = "Mirror the orders into this PostgreSQL database.")
+  private @Nullable String mirrorUrl;
+
   @Option(names = "--profile", description = "Write the nodes' collapsed stacks to this file.")
   private @Nullable Path profileFile;
 
@@ -72,7 +79,11 @@ public final class SyncBenchmark implements Callable<Integer> {
                 ? null
                 : new StormMeter.ProfileRequest(
                     profileEvent, profileFile, common.temporaryDirectory));
-    Report report = common.runSimulation(workload, meter);
+    Path mappingFile = common.workloadDirectory.resolveSibling("postgres/mirror-tables.json");
+    StormObserver observer =
+        mirrorUrl == null ? meter : new MirrorMeter(meter, mappingFile, mirrorUrl);
+    Report report =
+        common.runSimulation(workload, hasIndexes ? new IndexedStorm(observer) : observer);
     if (profileFile != null) {
       ProfileSummary profile = new ProfileSummary(profileFile);
       printValues("% of the profile by class", profile.getSharesByClass(), 100, LISTED_CLASS_COUNT);

@@ -1,0 +1,22 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0" xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance"
+         xsi:schemaLocation="http://maven.apache.org/POM/4.0.0 https://maven.apache.org/xsd/maven-4.0.0.xsd">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.nomadtree</groupId>
+    <artifactId>nomadtree-parent</artifactId>
+    <version>0.4.0</version>
+  </parent>
+  <artifactId>nomadtree-mirror</artifactId>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.nomadtree</groupId>
+      <artifactId>nomadtree-admin</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.postgresql</groupId>
+      <artifactId>postgresql</artifactId>
+    </dependency>
+  </dependencies>
+</project>

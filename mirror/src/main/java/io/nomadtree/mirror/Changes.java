@@ -1,0 +1,114 @@
+package io.nomadtree.mirror;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Collects changes of the tree, so that a few statements write many. A flush writes the rows, and
+ * then removes subtrees, so a write after a removal begins a new batch.
+ */
+final class Changes {
+  private static final int MAX_ROW_COUNT = 50_000;
+
+  /** Where a node is. {@code name} is null for an unnamed node, and {@code parent} for the root. */
+  record Position(String id, @Nullable String parent, @Nullable String name, List<String> names) {}
+
+  /**
+   * The changes of one row.
+   *
+   * @param position set if the row is created unless it exists
+   * @param fields set if the row does not exist
+   */
+  record RowChange(
+      @Nullable Position position, @Nullable JsonNode fields, List<Row.FieldWrite> writes) {}
+
+  private final Mapping mapping;
+  private final RowWriter writer;
+
+  /** For each table, by node ID. */
+  private final List<Map<String, RowChange>> changesByTable = new ArrayList<>();
+
+  /** The parents of the new nodes that can have rows below them. */
+  private final Map<String, @Nullable String> parentsById = new LinkedHashMap<>();
+
+  private final Set<String> removedIds = new LinkedHashSet<>();
+  private int rowCount;
+
+  Changes(Mapping mapping, RowWriter writer) {
+    this.mapping = mapping;
+    this.writer = writer;
+    mapping.getTables().forEach(_ -> changesByTable.add(new LinkedHashMap<>()));
+  }
+
+  /** Creates a node with {@code fields}. If they are null, the node can exist, and then stays. */
+  void createNode(Position position, @Nullable JsonNode fields) throws SQLException {
+    prepareWrite();
+    if (mapping.canMatchBelow(position.names)) {
+      parentsById.put(position.id, position.parent);
+    }
+    for (int index = 0; index < changesByTable.size(); index++) {
+      if (mapping.getTables().get(index).matchesPath(position.names)) {
+        rowCount++;
+        changesByTable
+            .get(index)
+            .putIfAbsent(position.id, new RowChange(position, fields, new ArrayList<>(0)));
+      }
+    }
+  }
+
+  void writeField(String id, List<String> names, Row.FieldWrite write) throws SQLException {
+    for (int index = 0; index < changesByTable.size(); index++) {
+      Table table = mapping.getTables().get(index);
+      if (table.matchesPath(names) && hasField(table, write.field())) {
+        prepareWrite();
+        rowCount++;
+        changesByTable
+            .get(index)
+            .computeIfAbsent(id, _ -> new RowChange(null, null, new ArrayList<>()))
+            .writes
+            .add(write);
+      }
+    }
+  }
+
+  private static boolean hasField(Table table, String field) {
+    for (Table.Column column : table.columns()) {
+      if (column.field().equals(field)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** It goes by IDs, because an erasure replaces the names in the paths of the feed. */
+  void removeSubtree(String id) {
+    removedIds.add(id);
+  }
+
+  private void prepareWrite() throws SQLException {
+    if (!removedIds.isEmpty() || rowCount + parentsById.size() >= MAX_ROW_COUNT) {
+      flush();
+    }
+  }
+
+  void flush() throws SQLException {
+    writer.insertLinks(parentsById);
+    Map<String, @Nullable String> knownParents = new HashMap<>(parentsById);
+    for (int index = 0; index < changesByTable.size(); index++) {
+      writer.writeRows(mapping.getTables().get(index), changesByTable.get(index), knownParents);
+      changesByTable.get(index).clear();
+    }
+    writer.deleteSubtrees(mapping.getTables(), removedIds);
+    parentsById.clear();
+    removedIds.clear();
+    rowCount = 0;
+  }
+}

@@ -1,0 +1,117 @@
+package io.nomadtree.mirror;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.NullNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.nomadtree.core.FieldRules;
+import io.nomadtree.protocol.OperationKind;
+import io.nomadtree.server.json.Json;
+import io.nomadtree.server.json.ValueJson;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The cells of the mapped fields of one node. The feed gives only the operand of an add, max or
+ * min, so the row also keeps each value that its cell does not hold exactly.
+ */
+final class Row {
+  /** {@code kind} is SET, ADD, MAX or MIN. */
+  record FieldWrite(OperationKind kind, String field, JsonNode operand) {}
+
+  interface ConversionListener {
+    void onUnconvertedValue(Table table, Table.Column column);
+  }
+
+  private final Table table;
+  private final @Nullable String[] cells;
+
+  /** By column name. */
+  private @Nullable ObjectNode sourceValues;
+
+  /** Creates the row of a node without fields. */
+  Row(Table table) {
+    this.table = table;
+    cells = new String[table.columns().size()];
+  }
+
+  /** Creates a row from the texts of {@link Table#listValueColumns}. */
+  Row(Table table, @Nullable String[] storedCells) {
+    this(table);
+    System.arraycopy(storedCells, 0, cells, 0, cells.length);
+    String json = storedCells[cells.length];
+    try {
+      sourceValues =
+          json == null ? null : (ObjectNode) Json.parse(json.getBytes(StandardCharsets.UTF_8));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Returns the text of one of {@link Table#listValueColumns}. */
+  @Nullable String getCell(int index) {
+    if (index < cells.length) {
+      return cells[index];
+    }
+    return sourceValues == null || sourceValues.isEmpty() ? null : Json.formatAscii(sourceValues);
+  }
+
+  void setFields(JsonNode fields, ConversionListener listener) {
+    for (int index = 0; index < cells.length; index++) {
+      JsonNode value = fields.get(table.columns().get(index).field());
+      if (value != null) {
+        setValue(index, value, listener);
+      }
+    }
+  }
+
+  void applyWrite(FieldWrite write, ConversionListener listener) {
+    for (int index = 0; index < cells.length; index++) {
+      if (table.columns().get(index).field().equals(write.field)) {
+        setValue(index, computeValue(index, write), listener);
+      }
+    }
+  }
+
+  private JsonNode computeValue(int index, FieldWrite write) {
+    // An erasure removes the operand from the feed, and its own write follows.
+    if (write.kind == OperationKind.SET || write.operand.isNull()) {
+      return write.operand;
+    }
+    return ValueJson.formatValue(
+        FieldRules.apply(
+            write.kind,
+            ValueJson.parseScalar(getValue(index), "the value of field " + write.field),
+            ValueJson.parseScalar(write.operand, "the operand for field " + write.field)));
+  }
+
+  private JsonNode getValue(int index) {
+    Table.Column column = table.columns().get(index);
+    JsonNode source = sourceValues == null ? null : sourceValues.get(column.name());
+    String cell = cells[index];
+    if (source != null) {
+      return source;
+    }
+    return cell == null ? NullNode.getInstance() : column.type().restoreValue(cell);
+  }
+
+  private void setValue(int index, JsonNode value, ConversionListener listener) {
+    Table.Column column = table.columns().get(index);
+    String cell = value.isNull() ? null : column.type().convertValue(value);
+    cells[index] = cell;
+    if (value.isNull() || (cell != null && column.type().isLossless(value, cell))) {
+      if (sourceValues != null) {
+        sourceValues.remove(column.name());
+      }
+      return;
+    }
+    if (sourceValues == null) {
+      sourceValues = Json.createObject();
+    }
+    sourceValues.set(column.name(), value);
+    if (cell == null) {
+      listener.onUnconvertedValue(table, column);
+    }
+  }
+}

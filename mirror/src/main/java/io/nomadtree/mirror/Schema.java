@@ -1,0 +1,133 @@
+package io.nomadtree.mirror;
+
+import io.nomadtree.server.json.Json;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.sql.SQLException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The tables of a mirror, and its one row of state, which changes in the transaction of the rows.
+ */
+record Schema(Database database) {
+  private static final int SAMPLE_NODE_COUNT = 5;
+
+  /** The rows equal the tree at {@code timestamp}, and the feed continues at {@code cursor}. */
+  record State(String mappingDocument, String cursor, String timestamp) {}
+
+  /** Takes the lock of the schema until the connection ends. Returns false if another has it. */
+  boolean tryLock() throws SQLException {
+    // The server must notice a mirror whose machine has failed, or it would keep the lock for
+    // hours.
+    database.execute("SET tcp_keepalives_idle = 10; SET tcp_keepalives_interval = 5");
+    // All statements go by keys, but the statistics of a table that grows quickly are outdated.
+    database.execute("SET tcp_keepalives_count = 4; SET enable_seqscan = off; SET jit = off");
+    boolean isLocked =
+        database.evaluateCondition(
+            "pg_try_advisory_lock(hashtext('%s'))".formatted(getStateTable()));
+    database.commit();
+    return isLocked;
+  }
+
+  /** Returns null before the first copy has committed. */
+  @Nullable State loadState() throws SQLException {
+    if (!database.evaluateCondition("to_regclass('%s') IS NOT NULL".formatted(getStateTable()))) {
+      return null;
+    }
+    @Nullable String[] cells =
+        database
+            .queryRows("SELECT mapping, cursor, timestamp FROM " + getStateTable(), List.of())
+            .getFirst();
+    return new State(
+        Objects.requireNonNull(cells[0]),
+        Objects.requireNonNull(cells[1]),
+        Objects.requireNonNull(cells[2]));
+  }
+
+  /** Commits the transaction. {@code commitTime} is null if it has applied no event. */
+  void commitState(String cursor, String timestamp, @Nullable String commitTime)
+      throws SQLException {
+    database.execute(
+        """
+        UPDATE %s SET cursor = a[1], timestamp = a[2], updated_at = clock_timestamp(),
+          last_commit_at = coalesce(a[3]::timestamptz, last_commit_at) FROM (SELECT ?) source (a)
+        """
+            .formatted(getStateTable()),
+        List.of(Arrays.<@Nullable String>asList(cursor, timestamp, commitTime)));
+    database.commit();
+  }
+
+  /** Leaves the empty tables of {@code mapping}, in place of those of {@code stored}. */
+  void resetTables(Mapping mapping, @Nullable State stored) throws SQLException, IOException {
+    if (stored != null && stored.mappingDocument.equals(mapping.getDocument())) {
+      // Unlike TRUNCATE, this lets readers see the former rows until the copy commits.
+      for (Table table : mapping.getTables()) {
+        database.execute("DELETE FROM " + database.qualifyName(table.name()));
+      }
+      database.execute("DELETE FROM " + database.getLinksTable());
+      return;
+    }
+    if (stored != null) {
+      byte[] document = stored.mappingDocument.getBytes(StandardCharsets.UTF_8);
+      for (Table table : Mapping.parseDocument(Json.parse(document)).getTables()) {
+        database.execute("DROP TABLE IF EXISTS " + database.qualifyName(table.name()));
+      }
+      database.execute("DROP TABLE %s, %s".formatted(database.getLinksTable(), getStateTable()));
+    }
+    createTables(mapping);
+  }
+
+  private void createTables(Mapping mapping) throws SQLException {
+    String schema = Database.quote(database.getSchema());
+    // IF NOT EXISTS would need the right to create schemas even if it exists.
+    if (database.evaluateCondition("to_regnamespace('%s') IS NULL".formatted(schema))) {
+      database.execute("CREATE SCHEMA " + schema);
+    }
+    database.execute(
+        """
+        CREATE TABLE %s (mapping text NOT NULL, cursor text, timestamp text,
+          last_commit_at timestamptz, updated_at timestamptz)
+        """
+            .formatted(getStateTable()));
+    database.execute(
+        "INSERT INTO %s (mapping) SELECT unnest(?)".formatted(getStateTable()),
+        List.of(List.of(mapping.getDocument())));
+    createNodeTable(
+        database.getLinksTable(),
+        "id %s, parent_id %s".formatted(Database.ID_TYPE, Database.ID_TYPE));
+    for (Table table : mapping.getTables()) {
+      createNodeTable(
+          database.qualifyName(table.name()),
+          table.listSqlColumns().stream()
+              .map(column -> Database.quote(column.name()) + " " + column.type())
+              .collect(Collectors.joining(", ")));
+    }
+  }
+
+  private void createNodeTable(String name, String columns) throws SQLException {
+    database.execute("CREATE TABLE %s (%s, PRIMARY KEY (id))".formatted(name, columns));
+    database.execute("CREATE INDEX ON %s (parent_id)".formatted(name));
+  }
+
+  /** Returns the IDs of a few of the mirrored nodes. */
+  List<String> listSampleIds(Mapping mapping) throws SQLException {
+    String query =
+        mapping.getTables().stream()
+            .map(
+                table ->
+                    "(SELECT id FROM %s ORDER BY id DESC LIMIT %d)"
+                        .formatted(database.qualifyName(table.name()), SAMPLE_NODE_COUNT))
+            .collect(Collectors.joining(" UNION "));
+    return database.queryRows(query, List.of()).stream()
+        .map(cells -> Objects.requireNonNull(cells[0]))
+        .toList();
+  }
+
+  private String getStateTable() {
+    return database.qualifyName(Database.OWN_TABLE_PREFIX + "mirror");
+  }
+}
