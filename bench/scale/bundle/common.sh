@@ -19,3 +19,10 @@ generate_parts() {
   jq ".seed += $1" "$2" >"$4/week.json"
   "${java_command[@]}" -XX:+UseParallelGC io.nomadtree.bench.scale.ArchiveGenerator "$4/week.json" "${@:3}"
 }
+
+# Takes a workload and the index of a territory, and prints its path.
+get_territory_path() {
+  jq -r --argjson index "$2" '.tree | (.root | rtrimstr("/"))
+    + (if .hasRegions then "/regions/region-\($index * .warehouseCount / .territoryCount | floor)" else "" end)
+    + "/territories/territory-\($index)"' "$1"
+}

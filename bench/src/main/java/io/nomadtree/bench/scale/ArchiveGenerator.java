@@ -99,14 +99,16 @@ public final class ArchiveGenerator {
     int firstTerritory = partIndex * TERRITORIES_PER_PART;
     int endTerritory = Math.min(firstTerritory + TERRITORIES_PER_PART, tree.territoryCount());
     try (OutputStream output = Files.newOutputStream(directory.resolve(file))) {
-      output.write(("territory,account," + columns + "\n").getBytes(StandardCharsets.UTF_8));
+      String keyColumns = tree.hasRegions() ? "territory,account,region," : "territory,account,";
+      output.write((keyColumns + columns + "\n").getBytes(StandardCharsets.UTF_8));
       StringBuilder rows = new StringBuilder();
       for (int territory = firstTerritory; territory < endTerritory; territory++) {
         for (int account = 0; account < tree.accountsPerTerritory(); account++) {
           double accountBytes =
               getWeight(account) / weightSum * tree.accountsPerTerritory() * meanAccountBytes;
           rows.setLength(0);
-          writer.writeRows(rows, territory + "," + account, accountBytes, random);
+          String region = tree.hasRegions() ? "," + tree.getWarehouse(territory) : "";
+          writer.writeRows(rows, territory + "," + account + region, accountBytes, random);
           output.write(rows.toString().getBytes(StandardCharsets.UTF_8));
         }
       }
