@@ -155,8 +155,20 @@ public final class DeviceRecorder {
 
   /** Starts to record a snapshot read. Call it before the first request is sent. */
   public ReadRecorder startRead(ReadRequest request) {
+    return startRead(request, ReadRecorder.MAX_RECORDED_NODE_COUNT);
+  }
+
+  /** As {@link #startRead(ReadRequest)}, but it records no nodes, however few there are. */
+  public ReadRecorder startDigestRead(ReadRequest request) {
+    return startRead(request, 0);
+  }
+
+  private ReadRecorder startRead(ReadRequest request, int maxNodeCount) {
     return new ReadRecorder(
-        request, history.readTimeNanos(), read -> history.append(createEvent().setRead(read)));
+        request,
+        maxNodeCount,
+        history.readTimeNanos(),
+        read -> history.append(createEvent().setRead(read)));
   }
 
   /**

@@ -9,12 +9,15 @@ import java.util.function.Consumer;
  * it keeps only the digest and the node count. Not thread-safe.
  */
 public final class ReadRecorder {
-  private static final int MAX_RECORDED_NODE_COUNT = 10_000;
+  static final int MAX_RECORDED_NODE_COUNT = 10_000;
 
   private final ReadEvent.Builder read;
+  private final int maxNodeCount;
   private final Consumer<ReadEvent> sink;
 
-  ReadRecorder(ReadRequest request, long startTimeNanos, Consumer<ReadEvent> sink) {
+  ReadRecorder(
+      ReadRequest request, int maxNodeCount, long startTimeNanos, Consumer<ReadEvent> sink) {
+    this.maxNodeCount = maxNodeCount;
     this.read = ReadEvent.newBuilder().setRequest(request).setStartTimeNanos(startTimeNanos);
     this.sink = sink;
   }
@@ -25,7 +28,7 @@ public final class ReadRecorder {
         .setEpoch(page.getEpoch())
         .setDigest(read.getDigest() + ReplicaDigest.hashNodes(page.getNodesList()))
         .setNodeCount(read.getNodeCount() + page.getNodesCount());
-    if (read.getNodeCount() <= MAX_RECORDED_NODE_COUNT) {
+    if (read.getNodeCount() <= maxNodeCount) {
       read.addAllNodes(page.getNodesList());
     } else {
       read.clearNodes();

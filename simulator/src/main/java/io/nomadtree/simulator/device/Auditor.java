@@ -23,7 +23,15 @@ public final class Auditor implements AutoCloseable {
 
   /** Reads all pages of {@code request}, and passes the nodes on in pre-order. */
   public void readSubtree(ReadRequest request, Consumer<Node> consumer) {
-    ReadRecorder read = recorder.startRead(request);
+    readPages(request, recorder.startRead(request), consumer);
+  }
+
+  /** As {@link #readSubtree}, but the history gets only the digest, so the order is not checked. */
+  public void readDigest(ReadRequest request) {
+    readPages(request, recorder.startDigestRead(request), _ -> {});
+  }
+
+  private void readPages(ReadRequest request, ReadRecorder read, Consumer<Node> consumer) {
     ReadRequest pageRequest = request;
     do {
       ReadResponse page = client.readPage(pageRequest);

@@ -7,9 +7,11 @@ import io.nomadtree.client.store.DeviceStore;
 import io.nomadtree.client.sync.SyncResult;
 import io.nomadtree.protocol.Subscription;
 import io.nomadtree.simulator.checker.DeviceRecorder;
+import io.nomadtree.simulator.store.CompactStore;
 import io.nomadtree.simulator.store.StoreDigests;
 import java.time.Duration;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A device of the real SDK whose syncs are recorded for the checker. Not thread-safe. */
 public final class SimulatedDevice implements AutoCloseable {
@@ -19,7 +21,7 @@ public final class SimulatedDevice implements AutoCloseable {
   private final ClientOptions options;
   private final DeviceStore store;
   private final DeviceRecorder recorder;
-  private Device device;
+  private @Nullable Device device;
 
   SimulatedDevice(String name, DeviceStore store, ClientOptions options, DeviceRecorder recorder) {
     this.name = name;
@@ -31,12 +33,15 @@ public final class SimulatedDevice implements AutoCloseable {
 
   /** Returns the SDK's device, for everything but syncs. */
   public Device getSdk() {
+    if (device == null) {
+      device = Device.open(store, options);
+    }
     return device;
   }
 
   /** Replaces the subscriptions and syncs. */
   public SyncResult sync(List<Subscription> subscriptions) {
-    device.subscribe(subscriptions);
+    getSdk().subscribe(subscriptions);
     return sync();
   }
 
@@ -53,13 +58,13 @@ public final class SimulatedDevice implements AutoCloseable {
   /** Syncs until {@code timeout}. */
   public SyncResult attemptSync(Duration timeout) {
     recorder.recordSyncStart(store.readState().getSubscriptionsList());
-    return recordResult(device.sync(timeout));
+    return recordResult(getSdk().sync(timeout));
   }
 
   /** Starts a sync, and returns when its first reply is buffered. */
   public BufferedSync startSync(Duration timeout) {
     recorder.recordSyncStart(store.readState().getSubscriptionsList());
-    return new BufferedSync(device.startSync(timeout), options);
+    return new BufferedSync(getSdk().startSync(timeout), options);
   }
 
   /**
@@ -91,14 +96,19 @@ public final class SimulatedDevice implements AutoCloseable {
     options.connection().close();
   }
 
-  /** Restarts the app, which frees its local view. The store must outlast its {@code close}. */
-  public void restart() {
-    device.close();
-    device = Device.open(store, options);
+  /** Closes the app until its next use, and packs its store, if that is a compact one. */
+  public void suspendApp() {
+    if (store instanceof CompactStore compact) {
+      close();
+      compact.packContent();
+    }
   }
 
   @Override
   public void close() {
-    device.close();
+    if (device != null) {
+      device.close();
+      device = null;
+    }
   }
 }

@@ -22,9 +22,11 @@ final class DeviceProcessLauncher {
   private static final int ACCEPT_TIMEOUT_MILLIS = 200;
   private static final int JOIN_TIMEOUT_MILLIS = 30_000;
   private static final int BASE_HEAP_MEBIBYTES = 3072;
-  private static final double HEAP_MEBIBYTES_PER_DEVICE = 0.5;
+  private static final double HEAP_MEBIBYTES_PER_DEVICE = 0.15;
+  private static final double HEAP_MEBIBYTES_PER_DEFERRED_SYNC = 0.5;
 
   private final FleetSettings fleet;
+  private final double heapMebibytesPerDevice;
   private final boolean isClosedLoop;
   private final Workspace workspace;
   private final Progress progress;
@@ -32,6 +34,10 @@ final class DeviceProcessLauncher {
 
   DeviceProcessLauncher(Workload workload, Workspace workspace, Progress progress) {
     fleet = workload.fleet();
+    heapMebibytesPerDevice =
+        workload.storm().defersReplies()
+            ? HEAP_MEBIBYTES_PER_DEFERRED_SYNC
+            : HEAP_MEBIBYTES_PER_DEVICE;
     isClosedLoop = workload.storm().maxConcurrentSyncCount() > 0;
     this.workspace = workspace;
     this.progress = progress;
@@ -61,7 +67,7 @@ final class DeviceProcessLauncher {
   private Process startChild(int index, ServerSocket listener, String joinKey) throws IOException {
     long heapMebibytes =
         BASE_HEAP_MEBIBYTES
-            + (long) (HEAP_MEBIBYTES_PER_DEVICE * fleet.deviceCount() / fleet.processCount());
+            + (long) (heapMebibytesPerDevice * fleet.deviceCount() / fleet.processCount());
     ProcessBuilder builder =
         new ProcessBuilder(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),

@@ -39,10 +39,25 @@ record FinalAudit(Workload workload, Auditor auditor, List<Long> pastTimestamps)
     for (int warehouse : region.listIndexes(workload.tree().warehouseCount())) {
       addReads(TreeLayout.subscribeToSubtree(layout.getWarehousePath(warehouse)), 1, random, reads);
     }
+    List<ReadRequest> territoryReads = new ArrayList<>();
     for (int territory : region.listIndexes(workload.tree().territoryCount())) {
       addReads(
-          layout.subscribeToTerritory(territory), workload.storm().pastReadShare(), random, reads);
+          layout.subscribeToTerritory(territory),
+          workload.storm().pastReadShare(),
+          random,
+          territoryReads);
     }
+    // The nodes of all current territories would double the history.
+    Parallel.forEach(
+        territoryReads,
+        CONCURRENT_READ_COUNT,
+        request -> {
+          if (request.hasTimestamp()) {
+            auditor.readSubtree(request, _ -> {});
+          } else {
+            auditor.readDigest(request);
+          }
+        });
     LongAccumulator lowestStock = new LongAccumulator(Math::min, workload.tree().initialStock());
     Parallel.forEach(
         reads,

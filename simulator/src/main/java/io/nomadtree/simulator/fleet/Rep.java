@@ -14,11 +14,13 @@ import io.nomadtree.simulator.plan.RandomStream;
 import io.nomadtree.simulator.report.DeviceOutcome;
 import io.nomadtree.simulator.report.SyncTiming;
 import io.nomadtree.simulator.store.CompactStore;
+import io.nomadtree.simulator.store.PackedTransactions;
 import io.nomadtree.simulator.wholesale.OfflineWork;
 import io.nomadtree.simulator.wholesale.SalesModel;
 import io.nomadtree.simulator.wholesale.TreeLayout;
 import io.nomadtree.simulator.workload.Workload;
 import java.time.Duration;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.Collectors;
@@ -32,7 +34,8 @@ final class Rep implements AutoCloseable {
   private final DeviceFactory devices;
   private final OfflineWork.Series workSeries;
   private Tablet tablet;
-  private OfflineWork.Result work = OfflineWork.Result.EMPTY;
+  private PackedTransactions transactions = new PackedTransactions(List.of());
+  private int rejectedOrderCount;
   private @Nullable BufferedSync deferredSync;
   private String error = "";
 
@@ -60,6 +63,7 @@ final class Rep implements AutoCloseable {
   void goOffline() {
     tablet.device.sync();
     tablet.device.disconnect();
+    tablet.device.suspendApp();
   }
 
   /**
@@ -67,24 +71,22 @@ final class Rep implements AutoCloseable {
    * continues from the backup, whose transactions already have verdicts.
    */
   void workOffline(boolean precedesStorm) {
-    fillOutbox(precedesStorm);
-    // The local views are half of the process's heap.
-    if (tablet.store instanceof CompactStore) {
-      tablet.device.restart();
-    }
+    OfflineWork.Result work = fillOutbox(precedesStorm);
+    transactions = new PackedTransactions(work.transactions());
+    rejectedOrderCount = work.rejectedOrderCount();
+    tablet.device.suspendApp();
   }
 
-  private void fillOutbox(boolean precedesStorm) {
+  private OfflineWork.Result fillOutbox(boolean precedesStorm) {
     if (!precedesStorm || !profile.isRestored()) {
-      work = workSeries.queueTransactions(tablet.device.getSdk(), 1);
-      return;
+      return workSeries.queueTransactions(tablet.device.getSdk(), 1);
     }
-    work = workSeries.queueTransactions(tablet.device.getSdk(), 0.5);
+    OfflineWork.Result work = workSeries.queueTransactions(tablet.device.getSdk(), 0.5);
     DeviceStore backup = tablet.copyStore();
     goOffline();
     tablet.device.close();
     tablet = openTablet("-restored", backup);
-    work = work.append(workSeries.queueTransactions(tablet.device.getSdk(), 0.5));
+    return work.append(workSeries.queueTransactions(tablet.device.getSdk(), 0.5));
   }
 
   /**
@@ -120,7 +122,9 @@ final class Rep implements AutoCloseable {
         profile.index(),
         error,
         tablet.link.getTiming(),
-        UploadAnalysis.summarize(work, tablet.device.getSdk()::findVerdict));
+        UploadAnalysis.summarize(
+            new OfflineWork.Result(transactions.unpackTransactions(), rejectedOrderCount),
+            tablet.device.getSdk()::findVerdict));
   }
 
   @Override

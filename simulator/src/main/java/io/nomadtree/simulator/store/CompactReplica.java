@@ -3,6 +3,8 @@ package io.nomadtree.simulator.store;
 import com.google.protobuf.ByteString;
 import io.nomadtree.client.store.Replica;
 import io.nomadtree.core.NodeId;
+import io.nomadtree.core.codec.Chunks;
+import io.nomadtree.protocol.Changes;
 import io.nomadtree.protocol.Node;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -17,6 +19,16 @@ import org.jspecify.annotations.Nullable;
 /** An immutable replica, made of partitions that it can share with other replicas. */
 final class CompactReplica implements Replica {
   static final CompactReplica EMPTY = new CompactReplica(Map.of());
+
+  /** A partition with more nodes, such as a warehouse, probably shares its layers with others. */
+  private static final int MAX_PACKED_NODE_COUNT = 150;
+
+  /** A replica whose small partitions are one download chunk. */
+  record Packed(CompactReplica largePartitions, ByteString chunk) {
+    CompactReplica unpackReplica(DownloadCache cache) {
+      return largePartitions.applyChunks(List.of(chunk), cache);
+    }
+  }
 
   private final Map<Long, Partition> partitions;
   private final Map<NodeId, List<Partition>> partitionsByExternalParent = new HashMap<>();
@@ -54,6 +66,21 @@ final class CompactReplica implements Replica {
   /** Returns the sum of the stored nodes' hashes, whether or not the root reaches them. */
   long computeDigest() {
     return partitions.values().stream().mapToLong(Partition::getDigest).sum();
+  }
+
+  Packed packReplica() {
+    Map<Long, Partition> largePartitions = new HashMap<>();
+    Changes.Builder changes = Changes.newBuilder();
+    partitions.forEach(
+        (key, partition) -> {
+          if (partition.getNodeCount() > MAX_PACKED_NODE_COUNT) {
+            largePartitions.put(key, partition);
+          } else {
+            changes.addAllNodes(partition.listNodes());
+          }
+        });
+    return new Packed(
+        new CompactReplica(largePartitions), Chunks.compress(changes.build().toByteArray()));
   }
 
   /** Returns the replica after one download. */

@@ -7,7 +7,9 @@ import io.nomadtree.client.store.MemoryStore;
 import io.nomadtree.client.store.OutboxEntry;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.protocol.Node;
+import io.nomadtree.protocol.Transaction;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +22,8 @@ public final class CompactStore implements DeviceStore {
   private final MemoryStore outbox = new MemoryStore();
   private final List<ByteString> stagedChunks = new ArrayList<>();
   private CompactReplica replica = CompactReplica.EMPTY;
+  private CompactReplica.@Nullable Packed packedReplica;
+  private @Nullable PackedTransactions packedOutbox;
 
   public CompactStore(DownloadCache cache) {
     this.cache = cache;
@@ -32,7 +36,7 @@ public final class CompactStore implements DeviceStore {
   public CompactStore cloneReplica() {
     DeviceState state = readState();
     CompactStore clone = new CompactStore(cache);
-    clone.replica = replica;
+    clone.replica = getReplica();
     clone.discardStagedChunks(
         DeviceState.newBuilder()
             .setWatermark(state.getWatermark())
@@ -46,7 +50,7 @@ public final class CompactStore implements DeviceStore {
   /** Returns a new store with this one's replica, state and outbox, as a backup has them. */
   public CompactStore createCopy() {
     CompactStore copy = new CompactStore(cache);
-    copy.replica = replica;
+    copy.replica = getReplica();
     copy.stagedChunks.addAll(stagedChunks);
     copy.writeEntries(readState(), readEntries(0, Integer.MAX_VALUE));
     return copy;
@@ -54,22 +58,22 @@ public final class CompactStore implements DeviceStore {
 
   /** Returns the sum of the stored nodes' hashes, in time linear in the number of partitions. */
   long computeDigest() {
-    return replica.computeDigest();
+    return getReplica().computeDigest();
   }
 
   @Override
   public @Nullable Node findNode(NodeId id) {
-    return replica.findNode(id);
+    return getReplica().findNode(id);
   }
 
   @Override
   public @Nullable Node findChild(NodeId parent, String name) {
-    return replica.findChild(parent, name);
+    return getReplica().findChild(parent, name);
   }
 
   @Override
   public List<Node> getChildren(NodeId parent) {
-    return replica.getChildren(parent);
+    return getReplica().getChildren(parent);
   }
 
   @Override
@@ -79,22 +83,22 @@ public final class CompactStore implements DeviceStore {
 
   @Override
   public List<OutboxEntry> readEntries(long firstSequence, int maxCount) {
-    return outbox.readEntries(firstSequence, maxCount);
+    return getOutbox().readEntries(firstSequence, maxCount);
   }
 
   @Override
   public @Nullable OutboxEntry findEntry(long nonce) {
-    return outbox.findEntry(nonce);
+    return getOutbox().findEntry(nonce);
   }
 
   @Override
   public void writeEntries(DeviceState state, List<OutboxEntry> entries) {
-    outbox.writeEntries(state, entries);
+    getOutbox().writeEntries(state, entries);
   }
 
   @Override
   public void deleteEntries(List<Long> sequences) {
-    outbox.deleteEntries(sequences);
+    getOutbox().deleteEntries(sequences);
   }
 
   @Override
@@ -113,10 +117,54 @@ public final class CompactStore implements DeviceStore {
   public void applyDownload(DeviceState state, List<ByteString> lastChunks, boolean clearsReplica) {
     List<ByteString> chunks = new ArrayList<>(stagedChunks);
     chunks.addAll(lastChunks);
-    replica = (clearsReplica ? CompactReplica.EMPTY : replica).applyChunks(chunks, cache);
+    replica = (clearsReplica ? CompactReplica.EMPTY : getReplica()).applyChunks(chunks, cache);
+    packedReplica = null;
     discardStagedChunks(state);
   }
 
   @Override
   public void close() {}
+
+  /**
+   * Compresses the outbox and the small partitions, each until its next use. No device may have the
+   * store open, because that would keep the objects.
+   */
+  public void packContent() {
+    if (packedReplica == null) {
+      packedReplica = replica.packReplica();
+      replica = CompactReplica.EMPTY;
+    }
+    List<OutboxEntry> entries = readEntries(0, Integer.MAX_VALUE);
+    packedOutbox = new PackedTransactions(entries.stream().map(OutboxEntry::transaction).toList());
+    outbox.writeEntries(
+        readState(),
+        entries.stream()
+            .map(entry -> replaceTransaction(entry, Transaction.getDefaultInstance()))
+            .toList());
+  }
+
+  private CompactReplica getReplica() {
+    if (packedReplica != null) {
+      replica = packedReplica.unpackReplica(cache);
+      packedReplica = null;
+    }
+    return replica;
+  }
+
+  private MemoryStore getOutbox() {
+    if (packedOutbox != null) {
+      Iterator<Transaction> transactions = packedOutbox.unpackTransactions().iterator();
+      packedOutbox = null;
+      outbox.writeEntries(
+          readState(),
+          outbox.readEntries(0, Integer.MAX_VALUE).stream()
+              .map(entry -> replaceTransaction(entry, transactions.next()))
+              .toList());
+    }
+    return outbox;
+  }
+
+  private static OutboxEntry replaceTransaction(OutboxEntry entry, Transaction transaction) {
+    return new OutboxEntry(entry.sequence(), transaction, entry.verdict());
+  }
 }

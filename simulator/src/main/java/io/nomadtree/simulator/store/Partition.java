@@ -102,6 +102,24 @@ final class Partition {
     return children;
   }
 
+  int getNodeCount() {
+    return nodeCount;
+  }
+
+  List<Node> listNodes() {
+    List<Node> nodes = new ArrayList<>();
+    Set<NodeId> visitedIds = new HashSet<>();
+    for (Partition layer = this; layer != null; layer = layer.previous) {
+      layer.serializedNodes.forEach(
+          (id, bytes) -> {
+            if (visitedIds.add(id) && bytes.length > 0) {
+              nodes.add(parseNode(bytes));
+            }
+          });
+    }
+    return nodes;
+  }
+
   /** Returns the version without the nodes {@code ids}. */
   Partition removeNodes(Collection<NodeId> ids) {
     Partition next = createNextLayer();
@@ -129,15 +147,7 @@ final class Partition {
       return new Partition(this);
     }
     Partition flattened = new Partition(EMPTY);
-    Set<NodeId> visitedIds = new HashSet<>();
-    for (Partition layer = this; layer != null; layer = layer.previous) {
-      layer.serializedNodes.forEach(
-          (id, bytes) -> {
-            if (visitedIds.add(id) && bytes.length > 0) {
-              flattened.putNode(null, parseNode(bytes));
-            }
-          });
-    }
+    listNodes().forEach(node -> flattened.putNode(null, node));
     return new Partition(flattened);
   }
 

@@ -47,8 +47,6 @@ public final class OfflineWork {
    *     fallback failed in the local view
    */
   public record Result(List<Transaction> transactions, int rejectedOrderCount) {
-    public static final Result EMPTY = new Result(List.of(), 0);
-
     public Result append(Result later) {
       return new Result(
           Stream.concat(transactions.stream(), later.transactions.stream()).toList(),

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.ByteString;
 import io.nomadtree.client.store.DeviceState;
 import io.nomadtree.client.store.DeviceStore;
+import io.nomadtree.client.store.OutboxEntry;
 import io.nomadtree.client.store.SqliteStore;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Values;
@@ -14,7 +15,9 @@ import io.nomadtree.protocol.Changes;
 import io.nomadtree.protocol.Field;
 import io.nomadtree.protocol.Node;
 import io.nomadtree.protocol.NodeUpdate;
+import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.Value;
+import io.nomadtree.protocol.Verdict;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -36,7 +39,7 @@ class CompactStoreTest {
   void matchesSqliteStoreOnRandomDownloads(long seed, @TempDir Path directory) {
     SplittableRandom random = new SplittableRandom(seed);
     try (DeviceStore expected = SqliteStore.open(directory);
-        DeviceStore actual = new CompactStore(cache)) {
+        CompactStore actual = new CompactStore(cache)) {
       for (int download = 0; download < 150; download++) {
         boolean clearsReplica = random.nextInt(100) == 0;
         Changes changes =
@@ -48,9 +51,30 @@ class CompactStoreTest {
           store.stageChunks(STATE, List.of(additions));
           store.applyDownload(STATE, List.of(removals), clearsReplica);
         }
+        if (download % 7 == 0) {
+          actual.packContent();
+        }
         assertSameContent(actual, expected);
       }
     }
+  }
+
+  @Test
+  void packingKeepsTheOutbox() {
+    CompactStore store = new CompactStore(cache);
+    List<OutboxEntry> entries =
+        List.of(
+            new OutboxEntry(
+                1,
+                Transaction.newBuilder().setBase(5).build(),
+                Verdict.newBuilder().setTimestamp(6).build()),
+            new OutboxEntry(2, Transaction.newBuilder().setBase(7).build(), null));
+    store.writeEntries(STATE, entries);
+
+    store.packContent();
+    store.packContent();
+
+    assertThat(store.createCopy().readEntries(0, 10)).isEqualTo(entries);
   }
 
   @Test
