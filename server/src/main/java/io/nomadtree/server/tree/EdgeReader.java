@@ -125,7 +125,10 @@ public final class EdgeReader {
     NavigableMap<byte[], Edge> edges = new TreeMap<>(Arrays::compareUnsigned);
     RangeCursor cursor =
         name == null
-            ? reader.openIndexForTraversal(parent.placementKey(), Fingerprints.ofEdges(parent))
+            ? reader.openIndexForTraversal(
+                parent.placementKey(),
+                Fingerprints.ofEdges(parent),
+                includeAbsent ? 0 : Math.min(from, to))
             : reader.openIndex(parent.placementKey(), Fingerprints.ofName(new Cell(parent, name)));
     cursor.seek(
         position.length == 0

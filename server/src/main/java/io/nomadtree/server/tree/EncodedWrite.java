@@ -3,6 +3,7 @@ package io.nomadtree.server.tree;
 import com.google.protobuf.ByteString;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.codec.WireReader;
+import io.nomadtree.server.proto.EdgeWrite;
 import io.nomadtree.server.proto.HeaderWrite;
 import io.nomadtree.server.proto.PartitionWrite;
 import io.nomadtree.server.proto.ReferenceWrite;
@@ -149,6 +150,30 @@ public final class EncodedWrite {
 
   boolean hasFields() {
     return has(PartitionWrite.FIELDS_FIELD_NUMBER);
+  }
+
+  /** Returns whether it has a tombstone or removes an edge. */
+  boolean hasEnding() {
+    for (WireReader item = openItems(); changesStructure() && item.nextField(); ) {
+      if (item.getNumber() == PartitionWrite.EDGES_FIELD_NUMBER) {
+        WireReader edge = item.openMessage();
+        if (!edge.findField(EdgeWrite.PRESENT_FIELD_NUMBER) || edge.getScalar() == 0) {
+          return true;
+        }
+      } else if (item.getNumber() == PartitionWrite.HEADERS_FIELD_NUMBER) {
+        WireReader write = item.openMessage();
+        write.findField(HeaderWrite.HEADER_FIELD_NUMBER);
+        if (write.openMessage().findField(StoredHeader.ENDED_ROOT_FIELD_NUMBER)) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  /** Returns whether its expiry gives pruning something to do. */
+  boolean isPrunable() {
+    return hasFields() || hasEnding();
   }
 
   boolean hasOnlyFields() {

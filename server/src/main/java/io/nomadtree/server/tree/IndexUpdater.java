@@ -7,10 +7,12 @@ import io.nomadtree.server.storage.RangeCursor;
 import io.nomadtree.server.storage.SortedEntries;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 
 /**
- * One fold or one step of pruning of a partition. It changes a head, and adds the keys that go with
- * it to an update. It writes at most one segment, which replaces adjacent ones. For one use.
+ * One fold, or one step of pruning or of a sweep, of a partition. It changes a head, and adds the
+ * keys that go with it to an update. It writes at most one segment, which replaces adjacent ones.
+ * For one use.
  */
 final class IndexUpdater {
   /** Larger segments are merged once this many have similar sizes. */
@@ -23,22 +25,22 @@ final class IndexUpdater {
   private final PartitionHead.Builder head;
   private final PartitionUpdate.Builder update;
   private final long placementKey;
-  private final long segmentId;
+  private final long stepNumber;
   private final List<StoredSegment> segments;
 
   /** The entries that follow {@link #segments}. */
   private SortedEntries foldedEntries = SortedEntries.EMPTY;
 
-  /** The partition has never had a segment with {@code segmentId}. */
+  /** {@code stepNumber} is above that of each earlier step of the partition. */
   IndexUpdater(
       PartitionCache cache,
       PartitionHead.Builder head,
       PartitionUpdate.Builder update,
-      long segmentId) {
+      long stepNumber) {
     this.cache = cache;
     this.head = head;
     this.update = update;
-    this.segmentId = segmentId;
+    this.stepNumber = stepNumber;
     limits = cache.caches.limits;
     placementKey = update.getPlacementKey();
     segments = List.copyOf(head.getSegmentsList());
@@ -51,7 +53,7 @@ final class IndexUpdater {
           cursor.takeCommits(finalThrough, RecordCursor.limitBytes(limits.getStepBytes()));
       if (!records.isEmpty()) {
         foldRecords(records, records.getLast().getTimestamp(), cursor);
-        replaceSegments(selectMergeStart(), segments.size());
+        mergeSegments(selectMergeStart(), segments.size());
       }
     }
   }
@@ -63,10 +65,7 @@ final class IndexUpdater {
       return;
     }
     boolean isIndexed = from < head.getIndexedThrough();
-    int endIndex = 0;
-    while (endIndex < segments.size() && segments.get(endIndex).getThrough() <= from) {
-      endIndex++;
-    }
+    int endIndex = findSegmentAfter(from);
     // A step stays within one segment, or within the tail.
     long end =
         endIndex < segments.size()
@@ -80,14 +79,69 @@ final class IndexUpdater {
         foldRecords(records, through, cursor);
       }
       pruner.prune(this::openIndex, from, through);
-      head.setPrunedThrough(through);
+      head.setPrunedThrough(through).setNeedsSweep(head.getNeedsSweep() || pruner.hasEnding());
       update.setChangesIndex(true);
       if (through == end) {
-        replaceSegments(selectPruningStart(endIndex), endIndex);
+        mergeSegments(selectPruningStart(endIndex), endIndex);
       } else if (!isIndexed) {
-        replaceSegments(selectMergeStart(), endIndex);
+        mergeSegments(selectMergeStart(), endIndex);
       }
     }
+  }
+
+  /**
+   * Starts or continues a {@link DeletionSweeper}'s pass over the pruned records, oldest first. It
+   * rewrites each segment after its records.
+   */
+  void sweep() {
+    if (head.getSweptThrough() == head.getSweepHorizon()) {
+      head.setNeedsSweep(false).setSweepHorizon(head.getPrunedThrough()).setSweptThrough(0);
+    }
+    update.setChangesIndex(true);
+    long from = head.getSweptThrough();
+    int index = findSegmentAfter(from);
+    if (index == segments.size()) {
+      head.setSweptThrough(head.getSweepHorizon());
+      return;
+    }
+    long end = Math.min(head.getSweepHorizon(), segments.get(index).getThrough());
+    try (var sweeper = new DeletionSweeper(cache, placementKey, head.getSweepHorizon());
+        var cursor = new RecordCursor(cache.store, placementKey, from)) {
+      List<EncodedWrite> records =
+          cursor.takeCommits(end, RecordCursor.limitBytes(limits.getStepBytes()));
+      records.forEach(record -> sweeper.sweepRecord(record, update));
+      head.setSweptThrough(cursor.peekTimestamp() > end ? end : records.getLast().getTimestamp());
+      if (head.getSweptThrough() == end && hasSweptEntry(segments.get(index), sweeper)) {
+        replaceSegments(index, index + 1, sweeper::isDeletedVersion, sweeper::isFormerEdge);
+      }
+    }
+    if (update.getPutKeysCount() + update.getDeletedKeysCount() > 0) {
+      update.setDropsRows(true);
+      head.getSummaryBuilder().clearRows().clearRowKeyCount();
+    }
+  }
+
+  private boolean hasSweptEntry(StoredSegment segment, DeletionSweeper sweeper) {
+    RangeCursor entries = cache.segments.openCursor(placementKey, segment, false);
+    for (entries.seek(ANY_KEY); entries.isWithin(ANY_KEY); entries.next()) {
+      if (sweeper.isDeletedVersion(entries.getKey()) || sweeper.isFormerEdge(entries.getKey())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns the index of the first segment whose range ends after {@code timestamp}. */
+  private int findSegmentAfter(long timestamp) {
+    int index = 0;
+    while (index < segments.size() && segments.get(index).getThrough() <= timestamp) {
+      index++;
+    }
+    return index;
+  }
+
+  private long getSegmentBytes(int index) {
+    return segments.get(index).getByteCount() + segments.get(index).getFormerEdges().getByteCount();
   }
 
   private RangeCursor openIndex(int fingerprint) {
@@ -105,8 +159,8 @@ final class IndexUpdater {
     head.setIndexedThrough(through);
     update.setChangesIndex(true);
     for (EncodedWrite record : records) {
-      if (record.hasFields() && record.getTimestamp() > head.getLastFieldWrite()) {
-        head.setLastFieldWrite(record.getTimestamp());
+      if (record.isPrunable() && record.getTimestamp() > head.getLastPrunableWrite()) {
+        head.setLastPrunableWrite(record.getTimestamp());
       }
     }
     LoadedHead tail = new LoadedHead(PartitionHead.getDefaultInstance());
@@ -125,7 +179,7 @@ final class IndexUpdater {
     long byteCount = foldedEntries.getByteCount();
     int selected = segments.size();
     for (int index = segments.size() - 1; index >= 0; index--) {
-      long segmentBytes = segments.get(index).getByteCount();
+      long segmentBytes = getSegmentBytes(index);
       boolean isSmall = byteCount + segmentBytes <= limits.tailBytes();
       if (byteCount + segmentBytes > limits.getMaxSegmentBytes()
           || (!isSmall && 2 * segmentBytes > 3 * byteCount)) {
@@ -145,23 +199,29 @@ final class IndexUpdater {
     int index = endIndex;
     while (index > 0
         && (byteCount == 0
-            || byteCount + segments.get(index - 1).getByteCount() <= limits.getMaxSegmentBytes())) {
-      byteCount += segments.get(--index).getByteCount();
+            || byteCount + getSegmentBytes(index - 1) <= limits.getMaxSegmentBytes())) {
+      byteCount += getSegmentBytes(--index);
     }
     return index;
   }
 
   /** Merges the segments in {@code [startIndex, endIndex)} and the folded entries. */
-  private void replaceSegments(int startIndex, int endIndex) {
-    List<RangeCursor> parts = new ArrayList<>(List.of(foldedEntries.openCursor()));
-    for (StoredSegment segment : segments.subList(startIndex, endIndex).reversed()) {
-      parts.add(cache.segments.openCursor(placementKey, segment, false));
-      SegmentWriter.deleteSegment(update, segment);
-    }
-    SegmentWriter writer = new SegmentWriter(update, segmentId, limits);
-    RangeCursor entries = IndexCursor.merge(parts);
+  private void mergeSegments(int startIndex, int endIndex) {
+    replaceSegments(startIndex, endIndex, _ -> false, _ -> false);
+  }
+
+  private void replaceSegments(
+      int startIndex, int endIndex, Predicate<byte[]> isDropped, Predicate<byte[]> isFormerEdge) {
+    List<StoredSegment> replaced = segments.subList(startIndex, endIndex);
+    replaced.forEach(segment -> SegmentWriter.deleteSegment(update, segment));
+    SegmentWriter writer = new SegmentWriter(update, 2 * stepNumber, limits);
+    SegmentWriter formerWriter = new SegmentWriter(update, 2 * stepNumber + 1, limits);
+    RangeCursor formerEdges =
+        openMerged(SortedEntries.EMPTY, SegmentReader.listFormerEdges(replaced));
     byte[] lastPrunedVersion = null;
-    for (entries.seek(ANY_KEY); entries.isWithin(ANY_KEY); entries.next()) {
+    for (RangeCursor entries = openMerged(foldedEntries, replaced);
+        entries.isWithin(ANY_KEY);
+        entries.next()) {
       byte[] key = entries.getKey();
       if (TreeKeys.isFieldKey(key) && TreeKeys.getTimestamp(key) <= head.getPrunedThrough()) {
         if (lastPrunedVersion != null && TreeKeys.differOnlyInVersion(lastPrunedVersion, key)) {
@@ -169,17 +229,41 @@ final class IndexUpdater {
         }
         lastPrunedVersion = key;
       }
-      writer.addEntry(key, entries.getValue());
+      if (isFormerEdge.test(key)) {
+        for (; formerEdges.isBefore(key); formerEdges.next()) {
+          formerWriter.addEntry(formerEdges.getKey(), formerEdges.getValue());
+        }
+        formerWriter.addEntry(key, entries.getValue());
+      } else if (!isDropped.test(key)) {
+        writer.addEntry(key, entries.getValue());
+      }
     }
-    StoredSegment merged =
-        writer.finish(
-            endIndex == segments.size()
-                ? head.getIndexedThrough()
-                : segments.get(endIndex - 1).getThrough());
+    for (; formerEdges.isWithin(ANY_KEY); formerEdges.next()) {
+      formerWriter.addEntry(formerEdges.getKey(), formerEdges.getValue());
+    }
     head.clearSegments().addAllSegments(segments.subList(0, startIndex));
-    if (merged != null) {
-      head.addSegments(merged);
+    if (!writer.isEmpty() || !formerWriter.isEmpty()) {
+      StoredSegment.Builder merged =
+          writer
+              .finish()
+              .setThrough(
+                  endIndex == segments.size()
+                      ? head.getIndexedThrough()
+                      : segments.get(endIndex - 1).getThrough());
+      head.addSegments(
+          formerWriter.isEmpty() ? merged : merged.setFormerEdges(formerWriter.finish()));
     }
     head.addAllSegments(segments.subList(endIndex, segments.size()));
+  }
+
+  /** Returns a cursor on the first of all entries. */
+  private RangeCursor openMerged(SortedEntries newest, List<StoredSegment> older) {
+    List<RangeCursor> parts = new ArrayList<>(List.of(newest.openCursor()));
+    older
+        .reversed()
+        .forEach(segment -> parts.add(cache.segments.openCursor(placementKey, segment, false)));
+    RangeCursor entries = IndexCursor.merge(parts);
+    entries.seek(ANY_KEY);
+    return entries;
   }
 }

@@ -16,25 +16,31 @@ final class LoadedHead {
   final List<StoredSegment> segments;
   final long indexedThrough;
   final long prunedThrough;
+  final long sweepHorizon;
 
   /** Of the tail. */
   final Fingerprints fingerprints;
 
   final RecentRecords recentRecords;
+  private final boolean needsSweep;
+  private final long sweptThrough;
   private final int segmentHeapBytes;
   private final long indexBytes;
   private long through;
   private long tailBytes;
   private int tailRecordCount;
-  private long firstFieldWrite;
-  private long lastFieldWrite;
+  private long firstPrunableWrite;
+  private long lastPrunableWrite;
 
   LoadedHead(PartitionHead stored) {
     segments = stored.getSegmentsList();
     indexedThrough = stored.getIndexedThrough();
     prunedThrough = stored.getPrunedThrough();
-    firstFieldWrite = stored.getFirstFieldWrite();
-    lastFieldWrite = stored.getLastFieldWrite();
+    needsSweep = stored.getNeedsSweep();
+    sweepHorizon = stored.getSweepHorizon();
+    sweptThrough = stored.getSweptThrough();
+    firstPrunableWrite = stored.getFirstPrunableWrite();
+    lastPrunableWrite = stored.getLastPrunableWrite();
     HeadSummary summary = stored.getSummary();
     fingerprints = new Fingerprints(summary.getFingerprints());
     through = Math.max(indexedThrough, summary.getThrough());
@@ -91,22 +97,25 @@ final class LoadedHead {
     fingerprints.addRecord(record);
     tailBytes += record.getSerialized().size();
     tailRecordCount++;
-    if (record.hasFields()) {
+    if (record.isPrunable()) {
       long timestamp = record.getTimestamp();
-      firstFieldWrite =
-          lastFieldWrite <= prunedThrough ? timestamp : Math.min(firstFieldWrite, timestamp);
-      lastFieldWrite = Math.max(lastFieldWrite, timestamp);
+      firstPrunableWrite =
+          lastPrunableWrite <= prunedThrough ? timestamp : Math.min(firstPrunableWrite, timestamp);
+      lastPrunableWrite = Math.max(lastPrunableWrite, timestamp);
     }
   }
 
   /** Returns the stored form without a summary. */
-  PartitionHead.Builder serializeIndex() {
+  private PartitionHead.Builder serializeIndex() {
     return PartitionHead.newBuilder()
         .addAllSegments(segments)
         .setIndexedThrough(indexedThrough)
         .setPrunedThrough(prunedThrough)
-        .setFirstFieldWrite(firstFieldWrite)
-        .setLastFieldWrite(lastFieldWrite);
+        .setNeedsSweep(needsSweep)
+        .setSweepHorizon(sweepHorizon)
+        .setSweptThrough(sweptThrough)
+        .setFirstPrunableWrite(firstPrunableWrite)
+        .setLastPrunableWrite(lastPrunableWrite);
   }
 
   /** Writes the parts of a summary that describe the tail. */

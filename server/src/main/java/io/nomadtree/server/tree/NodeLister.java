@@ -47,7 +47,8 @@ final class NodeLister {
   private static void addNodes(
       PartitionReader reader, NodeId first, int minCount, List<NodeId> nodes) {
     byte[] prefix = TreeKeys.createIndexPrefix().addLong(first.placementKey()).build();
-    RangeCursor cursor = reader.openIndexForTraversal(first.placementKey(), Fingerprints.ANY);
+    RangeCursor cursor =
+        reader.openIndexForTraversal(first.placementKey(), Fingerprints.ANY, NodeHistory.LATEST);
     for (byte[] target = TreeKeys.createBlockKey(first); nodes.size() < minCount; ) {
 
       cursor.advanceTo(target);

@@ -85,7 +85,8 @@ public final class PartitionCompactor {
         if (isFull() || headCount++ == maxHeadCount) {
           return OptionalLong.of(placementKey);
         }
-        if (isPruningDue(cursor.parseValue(PartitionHead.parser()))) {
+        PartitionHead head = cursor.parseValue(PartitionHead.parser());
+        if (isPruningDue(head) || isSweepDue(head)) {
           compactPartition(placementKey, null);
         }
       }
@@ -104,9 +105,17 @@ public final class PartitionCompactor {
   }
 
   private boolean isPruningDue(PartitionHeadOrBuilder head) {
-    long first = Math.max(head.getFirstFieldWrite(), head.getPrunedThrough() + 1);
-    long last = head.getLastFieldWrite();
+    long first = Math.max(head.getFirstPrunableWrite(), head.getPrunedThrough() + 1);
+    long last = head.getLastPrunableWrite();
     return first <= last && horizon - first >= (last - first) / EXPIRED_PART_DIVISOR;
+  }
+
+  /** A sweep reads the whole partition, so a busy one gets two in the time that is retained. */
+  private static boolean isSweepDue(PartitionHeadOrBuilder head) {
+    long through = head.getPrunedThrough();
+    return head.getSweptThrough() < head.getSweepHorizon()
+        || (head.getNeedsSweep()
+            && through - head.getSweepHorizon() >= (head.getLastPrunableWrite() - through) / 2);
   }
 
   private void compactPartition(long placementKey, @Nullable Partition evicted) {
@@ -127,9 +136,11 @@ public final class PartitionCompactor {
       updater.prune(Math.min(horizon, finalThrough));
     } else if (isFoldDue(head, 1)) {
       updater.fold(finalThrough);
+    } else if (isSweepDue(head) && head.hasSummary()) {
+      updater.sweep();
     }
     if (update.getChangesIndex()
-        && (!head.hasSummary() || isFoldDue(head, 1) || isPruningDue(head))) {
+        && (!head.hasSummary() || isFoldDue(head, 1) || isPruningDue(head) || isSweepDue(head))) {
       unfinishedKeys.add(placementKey);
     }
     if (update.getChangesIndex()

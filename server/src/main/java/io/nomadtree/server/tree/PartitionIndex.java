@@ -62,10 +62,18 @@ final class PartitionIndex {
     return partition.queryRecords(head, query);
   }
 
-  /** Returns cursors on the parts that can have {@code fingerprint}, newest first. */
-  List<RangeCursor> openCursors(int fingerprint) {
+  /**
+   * Returns cursors on the parts that can have {@code fingerprint}, newest first. They lack the
+   * former edges that were removed up to {@code oldestTimestamp}.
+   */
+  List<RangeCursor> openCursors(int fingerprint, long oldestTimestamp) {
     List<RangeCursor> cursors =
         cache.segments.openCursors(placementKey, head.segments, fingerprint);
+    if (oldestTimestamp < head.sweepHorizon) {
+      cursors.addAll(
+          cache.segments.openCursors(
+              placementKey, SegmentReader.listFormerEdges(head.segments), fingerprint));
+    }
     if (head.fingerprints.contains(fingerprint)) {
       cursors.addFirst(getTail().entries.openCursor());
     }

@@ -85,6 +85,10 @@ final class PartitionReader implements AutoCloseable {
 
   /** Returns a cursor that has at least the partition's index entries with {@code fingerprint}. */
   RangeCursor openIndex(long placementKey, int fingerprint) {
+    return openIndex(placementKey, fingerprint, 0);
+  }
+
+  private RangeCursor openIndex(long placementKey, int fingerprint, long oldestTimestamp) {
     boolean[] isReopened = {false};
     return IndexCursor.open(
         () -> {
@@ -93,14 +97,17 @@ final class PartitionReader implements AutoCloseable {
             cache.batches.awaitStartedBatch();
           }
           isReopened[0] = true;
-          return getPartition(placementKey).openCursors(fingerprint);
+          return getPartition(placementKey).openCursors(fingerprint, oldestTimestamp);
         });
   }
 
-  /** As {@link #openIndex}, for a caller that visits many nodes of the partition. */
-  RangeCursor openIndexForTraversal(long placementKey, int fingerprint) {
+  /**
+   * As {@link #openIndex}, for a caller that visits many nodes of the partition, and needs no edge
+   * that was removed up to {@code oldestTimestamp}.
+   */
+  RangeCursor openIndexForTraversal(long placementKey, int fingerprint, long oldestTimestamp) {
     traversedPartition = placementKey;
-    return openIndex(placementKey, fingerprint);
+    return openIndex(placementKey, fingerprint, oldestTimestamp);
   }
 
   /**

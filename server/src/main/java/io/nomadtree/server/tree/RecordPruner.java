@@ -36,6 +36,7 @@ final class RecordPruner {
   private final Set<Cell> cells = new LinkedHashSet<>();
   private final Map<Cell, EncodedVersion> lastVersions = new HashMap<>();
   private long byteCount;
+  private boolean hasEnding;
 
   RecordPruner(KeyValueStore store, PartitionUpdate.Builder update, TreeLimits limits) {
     this.store = store;
@@ -51,8 +52,14 @@ final class RecordPruner {
       records.put(record.getPosition(), record);
       record.forEachField(write -> cells.add(write.getCell()));
     }
+    hasEnding |= record.hasEnding();
     byteCount += record.getSerialized().size();
     return byteCount >= limits.getStepBytes() || cells.size() >= MAX_CELL_COUNT;
+  }
+
+  /** Returns whether the range has a tombstone or removes an edge. */
+  boolean hasEnding() {
+    return hasEnding;
   }
 
   /**
@@ -102,14 +109,23 @@ final class RecordPruner {
                 : write);
       }
     }
-    if (pruned.getFieldsList().equals(original.getFieldsList())) {
+    replaceRecord(record, original, pruned.build(), update);
+  }
+
+  /** Adds {@code pruned} to {@code update} in place of {@code record}, unless it is the same. */
+  static void replaceRecord(
+      EncodedWrite record,
+      PartitionWrite original,
+      PartitionWrite pruned,
+      PartitionUpdate.Builder update) {
+    if (pruned.equals(original)) {
       return;
     }
     ByteString key = UnsafeByteOperations.unsafeWrap(record.createKey());
     if (pruned.getFieldsCount() == 0 && record.hasOnlyFields()) {
       update.addDeletedKeys(key);
     } else {
-      update.addPutKeys(key).addPutValues(pruned.build().toByteString());
+      update.addPutKeys(key).addPutValues(pruned.toByteString());
     }
   }
 }

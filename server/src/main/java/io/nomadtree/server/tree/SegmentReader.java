@@ -7,6 +7,7 @@ import io.nomadtree.server.proto.StoredSegment;
 import io.nomadtree.server.storage.KeyValueStore;
 import io.nomadtree.server.storage.Messages;
 import io.nomadtree.server.storage.RangeCursor;
+import io.nomadtree.server.storage.SortedEntries;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -61,9 +62,21 @@ final class SegmentReader {
     return cursors;
   }
 
+  static List<StoredSegment> listFormerEdges(List<StoredSegment> segments) {
+    List<StoredSegment> formerEdges = new ArrayList<>(0);
+    for (StoredSegment segment : segments) {
+      if (segment.hasFormerEdges()) {
+        formerEdges.add(segment.getFormerEdges());
+      }
+    }
+    return formerEdges;
+  }
+
   /** The cursor need not be closed. Its moves can throw {@link DeletedSegmentException}. */
   RangeCursor openCursor(long placementKey, StoredSegment segment, boolean fillsCache) {
-    return RangeCursor.of(new SegmentCursor(placementKey, segment, fillsCache));
+    return segment.getPageCount() == 0
+        ? SortedEntries.EMPTY.openCursor()
+        : RangeCursor.of(new SegmentCursor(placementKey, segment, fillsCache));
   }
 
   private @Nullable SegmentDirectory findDirectory(long placementKey, StoredSegment segment) {

@@ -7,7 +7,6 @@ import io.nomadtree.core.codec.WireWriter;
 import io.nomadtree.server.proto.PartitionUpdate;
 import io.nomadtree.server.proto.SegmentDirectory;
 import io.nomadtree.server.proto.StoredSegment;
-import org.jspecify.annotations.Nullable;
 
 /** Adds the keys of one new segment to a {@link PartitionUpdate}. For one use. */
 final class SegmentWriter {
@@ -37,29 +36,31 @@ final class SegmentWriter {
     byteCount += key.length + value.length;
   }
 
-  /** Returns null if it has no entry. {@code through} is the end of its range of timestamps. */
-  @Nullable StoredSegment finish(long through) {
-    if (byteCount == 0) {
-      return null;
+  boolean isEmpty() {
+    return byteCount == 0;
+  }
+
+  StoredSegment.Builder finish() {
+    if (!isEmpty()) {
+      finishPage();
     }
-    finishPage();
     StoredSegment.Builder segment =
-        StoredSegment.newBuilder()
-            .setId(id)
-            .setThrough(through)
-            .setByteCount(byteCount)
-            .setPageCount(pageCount);
+        StoredSegment.newBuilder().setId(id).setByteCount(byteCount).setPageCount(pageCount);
+
     SegmentDirectory built = directory.setFilter(SegmentFilter.create(fingerprints)).build();
     if (built.getSerializedSize() <= limits.getInlineDirectoryBytes()) {
       segment.setDirectory(built);
     } else {
       addPut(SegmentReader.DIRECTORY_INDEX, built.toByteString());
     }
-    return segment.build();
+    return segment;
   }
 
   /** Adds the deletion of all keys of {@code segment} to {@code update}. */
   static void deleteSegment(PartitionUpdate.Builder update, StoredSegment segment) {
+    if (segment.hasFormerEdges()) {
+      deleteSegment(update, segment.getFormerEdges());
+    }
     int firstIndex = segment.hasDirectory() ? 0 : SegmentReader.DIRECTORY_INDEX;
     for (int index = firstIndex; index < segment.getPageCount(); index++) {
       update.addDeletedKeys(

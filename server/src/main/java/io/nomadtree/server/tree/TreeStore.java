@@ -196,6 +196,7 @@ public final class TreeStore {
     batch.onWritten(
         () -> {
           cache.removePartition(placementKey);
+          cache.removeChanges(placementKey);
           dirtyPartitions.markDue(placementKey);
           batches.finishBatch(batchNumber);
         });
@@ -279,7 +280,10 @@ public final class TreeStore {
         // It also outdates an evicted copy of the partition.
         dirtyPartitions.add(placementKey, 0, batchNumber, batch);
       }
-      batch.onWritten(() -> cache.dropHead(placementKey));
+      batch.onWritten(
+          update.getDropsRows()
+              ? () -> cache.removePartition(placementKey)
+              : () -> cache.dropHead(placementKey));
     }
   }
 

@@ -37,6 +37,7 @@ class RandomTreeTest {
   private final List<NodeId> nodes = new ArrayList<>();
   private final Map<NodeId, NavigableMap<Long, String>> namesByNode = new HashMap<>();
   private final Map<Cell, NavigableMap<Long, Long>> valuesByCell = new HashMap<>();
+  private final Map<NodeId, Long> deletionsByNode = new HashMap<>();
   private final NavigableSet<Long> timestamps = new TreeSet<>();
   private Random random;
   private TreeFixture tree;
@@ -64,6 +65,7 @@ class RandomTreeTest {
         case 0, 1, 2 -> insertNode();
         case 3 -> ensureNode();
         case 4 -> renameNode();
+        case 15 -> deleteNode();
         case 5, 6 -> setField();
         case 7, 8, 9 -> addConcurrently();
         case 10, 11 -> advanceCompaction(clock);
@@ -76,6 +78,23 @@ class RandomTreeTest {
     tree.restart();
     nodes.forEach(this::checkNode);
     checkTraversal();
+    finishCompaction();
+    horizon = clock;
+    tree.prune(horizon);
+    nodes.forEach(this::checkNode);
+    checkTraversal();
+    deletionsByNode.keySet().forEach(this::checkSweptNode);
+  }
+
+  private void checkSweptNode(NodeId node) {
+    try (TreeReader reader = tree.openReader()) {
+      assertThat(reader.getHistory(node).getLatest().isTombstone()).isTrue();
+      assertThat(reader.readFieldVersions(new Cell(node, "a"), NodeHistory.LATEST, 1)).isEmpty();
+      String name = getName(node, clock);
+      if (!name.isEmpty()) {
+        assertThat(reader.getEdges().findLastHolder(NodeId.ROOT, name).child()).isEqualTo(node);
+      }
+    }
   }
 
   private void advanceCompaction(long finalThrough) {
@@ -180,6 +199,18 @@ class RandomTreeTest {
       TreeFixture.addEdge(record, NodeId.ROOT, names.lastEntry().getValue(), node, false);
       names.put(clock, "name-" + clock);
       TreeFixture.addHeader(record, node, OperationKind.RENAME, NodeId.ROOT, names.get(clock));
+      tree.apply(record);
+    }
+  }
+
+  /** The deleted node leaves the model, which then expects it in no listing after this commit. */
+  private void deleteNode() {
+    NodeId node = nodes.get(random.nextInt(nodes.size()));
+    if (nodes.size() > 1 && random.nextBoolean()) {
+      PartitionWrite.Builder record = createRecord();
+      TreeFixture.addDelete(record, node, NodeId.ROOT, getName(node, clock));
+      nodes.remove(node);
+      deletionsByNode.put(node, clock);
       tree.apply(record);
     }
   }
@@ -292,7 +323,12 @@ class RandomTreeTest {
     }
     assertThat(children)
         .containsExactlyInAnyOrderElementsOf(
-            nodes.stream().filter(node -> getName(node, timestamp) != null).toList());
+            namesByNode.keySet().stream()
+                .filter(node -> getName(node, timestamp) != null)
+                .filter(
+                    node ->
+                        timestamp < deletionsByNode.getOrDefault(node, 0L) || nodes.contains(node))
+                .toList());
   }
 
   private void checkRecords() {

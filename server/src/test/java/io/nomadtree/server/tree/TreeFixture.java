@@ -3,6 +3,7 @@ package io.nomadtree.server.tree;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Values;
 import io.nomadtree.protocol.Changes;
+import io.nomadtree.protocol.Field;
 import io.nomadtree.protocol.Node;
 import io.nomadtree.protocol.OperationKind;
 import io.nomadtree.protocol.Value;
@@ -167,10 +168,16 @@ public final class TreeFixture {
         .setWriter(StoredWriter.newBuilder().setTimestamp(timestamp).setNonce(timestamp));
   }
 
-  public static NodeId addInsert(PartitionWrite.Builder record, NodeId parent, String name) {
+  public static NodeId addInsert(
+      PartitionWrite.Builder record, NodeId parent, String name, Field... fields) {
     NodeId node = new NodeId(record.getPlacementKey(), record.getWriter().getNonce(), 0);
     Node inserted =
-        Node.newBuilder().setId(node.toBytes()).setParent(parent.toBytes()).setName(name).build();
+        Node.newBuilder()
+            .setId(node.toBytes())
+            .setParent(parent.toBytes())
+            .setName(name)
+            .addAllFields(List.of(fields))
+            .build();
     record
         .addBlocksBuilder()
         .addOuterParents(parent.toBytes())
@@ -190,6 +197,19 @@ public final class TreeFixture {
         .setParent(parent.toBytes())
         .setName(name);
     addEdge(record, parent, name, node, true);
+  }
+
+  public static void addDelete(
+      PartitionWrite.Builder record, NodeId node, NodeId parent, String name) {
+    record
+        .addHeadersBuilder()
+        .setNode(node.toBytes())
+        .getHeaderBuilder()
+        .setWriter(record.getWriter().toBuilder().setKind(OperationKind.DELETE))
+        .setParent(parent.toBytes())
+        .setName(name)
+        .setEndedRoot(node.toBytes());
+    addEdge(record, parent, name, node, false);
   }
 
   public static void addEdge(

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import com.sun.management.ThreadMXBean;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Values;
+import io.nomadtree.protocol.Field;
 import io.nomadtree.protocol.OperationKind;
 import io.nomadtree.server.proto.PartitionWrite;
 import io.nomadtree.server.proto.ShardWrites;
@@ -277,6 +278,66 @@ class TreeStoreTest {
 
     tree.restart();
     assertThat(readBalances(10)).containsExactly("1");
+  }
+
+  @Test
+  void pruningReclaimsTheFieldsOfADeletedSubtree() {
+    Field note =
+        Field.newBuilder().setName("note").setValue(Values.ofText("x".repeat(1000))).build();
+    PartitionWrite.Builder record = TreeFixture.createRecord(0, 1);
+    NodeId account = TreeFixture.addInsert(record, NodeId.ROOT, "account");
+    tree.apply(record);
+    for (long timestamp = 2; timestamp <= 1001; timestamp++) {
+      record = TreeFixture.createRecord(0, timestamp);
+      NodeId visit =
+          TreeFixture.addInsert(record, timestamp == 2 ? NodeId.ROOT : account, "", note);
+      TreeFixture.addField(record, new Cell(visit, "text"), OperationKind.SET, 0)
+          .setOperand(note.getValue());
+      tree.apply(record);
+    }
+    record = TreeFixture.createRecord(0, 2000);
+    TreeFixture.addDelete(record, account, NodeId.ROOT, "account");
+    tree.apply(record);
+    Cell deleted = new Cell(new NodeId(0, 3, 0), "note");
+
+    tree.prune(1999);
+    assertThat(tree.openReader().readValue(deleted, 1999)).isEqualTo(note.getValue());
+    tree.prune(2000);
+
+    assertThat(store.estimateBytes(KeySpace.RECORDS.getPrefix(), KeySpace.LAYOUT.getPrefix()))
+        .isLessThan(300_000);
+    try (TreeReader reader = tree.openReader()) {
+      assertThat(reader.findEnd(deleted.node(), 2000).getEndedRoot()).isEqualTo(account);
+      assertThat(reader.readValue(new Cell(new NodeId(0, 2, 0), "note"), 2000))
+          .isEqualTo(note.getValue());
+    }
+  }
+
+  @Test
+  void listingReadsNoEdgeOfAChildThatWasDeletedBelowTheHorizon() {
+    int childCount = 20_000;
+    for (long timestamp = 1; timestamp <= 2 * childCount - 1; timestamp++) {
+      PartitionWrite.Builder record = TreeFixture.createRecord(0, timestamp);
+      if (timestamp <= childCount) {
+        TreeFixture.addInsert(record, NodeId.ROOT, "");
+      } else {
+        TreeFixture.addDelete(record, new NodeId(0, timestamp - childCount, 0), NodeId.ROOT, "");
+      }
+      tree.apply(record);
+    }
+    tree.prune(2 * childCount);
+    tree.restart();
+    long lookupCount = store.getLookupCount();
+
+    try (TreeReader reader = tree.openReader()) {
+      EdgeReader edges = reader.getEdges();
+      assertThat(edges.iterate(NodeId.ROOT, 2 * childCount, 2 * childCount, EdgeReader.START))
+          .toIterable()
+          .extracting(Edge::child)
+          .containsExactly(new NodeId(0, childCount, 0));
+      assertThat(store.getLookupCount() - lookupCount).isLessThan(10);
+      assertThat(edges.iterateWithFormer(NodeId.ROOT, 0)).toIterable().hasSize(childCount);
+    }
   }
 
   @Test
