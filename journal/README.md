@@ -64,6 +64,7 @@ the [manual](../README.md#documentation) describes today's. [bugs/](bugs) has th
 - [One record for each commit: cold reads and stored bytes](storage-records.md)
 - [The CPU of storage: tiers, an ID filter and packed nodes](storage-cpu.md)
 - [Partitions as logs](partition-logs.md)
+- [Records, heads and segments](heads-and-segments.md)
 - [Indexes on the server](server-indexes.md)
 
 ## Downloads and the back office

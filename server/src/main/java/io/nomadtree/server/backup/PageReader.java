@@ -146,7 +146,7 @@ public final class PageReader {
         byte[] value = cursor.getValue();
         // A larger record gets its own page, which then still fits in a request.
         if (lastKey != null && visitedBytes + value.length > MAX_VISITED_BYTES) {
-          // Pruning can add a pack between these two keys.
+
           return ByteString.copyFrom(new KeyBuilder(lastKey).addByte(0).build());
         }
         visitedBytes += key.length + value.length;

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Translates a log entry into an entry of the archive, which has no store keys. Chunks and
  * partition writes stay bytes. It omits what a restore derives or does not need: indexes, locks,
- * checkpoints and pruning.
+ * heads, segments and pruning.
  */
 final class ArchiveEntries {
   private static final ByteString CHUNK_PREFIX =

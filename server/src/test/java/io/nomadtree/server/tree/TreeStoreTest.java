@@ -316,7 +316,7 @@ class TreeStoreTest {
   @Test
   void listingReadsNoEdgeOfAChildThatWasDeletedBelowTheHorizon() {
     int childCount = 20_000;
-    for (long timestamp = 1; timestamp <= 2 * childCount - 1; timestamp++) {
+    for (long timestamp = 1; timestamp <= 2L * childCount - 1; timestamp++) {
       PartitionWrite.Builder record = TreeFixture.createRecord(0, timestamp);
       if (timestamp <= childCount) {
         TreeFixture.addInsert(record, NodeId.ROOT, "");
@@ -325,13 +325,13 @@ class TreeStoreTest {
       }
       tree.apply(record);
     }
-    tree.prune(2 * childCount);
+    tree.prune(2L * childCount);
     tree.restart();
     long lookupCount = store.getLookupCount();
 
     try (TreeReader reader = tree.openReader()) {
       EdgeReader edges = reader.getEdges();
-      assertThat(edges.iterate(NodeId.ROOT, 2 * childCount, 2 * childCount, EdgeReader.START))
+      assertThat(edges.iterate(NodeId.ROOT, 2L * childCount, 2L * childCount, EdgeReader.START))
           .toIterable()
           .extracting(Edge::child)
           .containsExactly(new NodeId(0, childCount, 0));
