@@ -1,5 +1,6 @@
 package io.nomadtree.core;
 
+import io.nomadtree.protocol.OperationKind;
 import io.nomadtree.core.codec.DecodedOperation;
 import io.nomadtree.protocol.EarlierAttempt;
 import io.nomadtree.protocol.ErrorCode;
@@ -54,6 +55,9 @@ public final class Resolutions {
   /** Returns the attempts that the leading resolves of a transaction name, newest first. */
   public static List<TransactionId> listEarlierAttempts(
       Transaction envelope, List<DecodedOperation> operations) {
+    if (operations.isEmpty() || operations.getFirst().kind() != OperationKind.RESOLVE) {
+      return List.of();
+    }
     List<Operation> resolves = new ArrayList<>(0);
     for (DecodedOperation operation : operations) {
       if (!(operation instanceof DecodedOperation.Other other) || !other.operation().hasResolve()) {

@@ -143,6 +143,10 @@ final class Attempt {
     facts.omitsOptionalFacts =
         upload.chunk().stream().anyMatch(QueuedTransaction::omitsOptionalFacts);
     plan = Planner.plan(upload.chunk(), facts, upload.context().getRules());
+    if (!upload.chunk().isEmpty()) {
+      // The verdicts change what a concurrent resolve of one of them has read.
+      plan.addLock(LockKey.ofUndecidedIds(upload.context().request().getHomeKey()), Lock.EXCLUSIVE);
+    }
   }
 
   /**

@@ -227,8 +227,6 @@ final class Evaluator {
     }
     tree.rollBack();
     guards.addDependencies(verdict);
-    // This verdict changes what a concurrent resolve of the transaction has read.
-    needs.addLock(LockKey.ofResolution(transaction.getId()), Lock.EXCLUSIVE);
     resolutions.recordVerdict(queued, verdict.build(), upload.request().getSubject());
     chain.fail(verdict.build());
     boolean isConflictHidden = isHidden(verdict.getConflict());

@@ -46,7 +46,7 @@ final class Facts {
   final Map<Needs.Since, SubtreeFact> subtrees = new HashMap<>();
   final Map<Needs.Since, ChildrenFact> children = new HashMap<>();
   final Map<Needs.Since, DetailFact> details = new HashMap<>();
-  final Map<TransactionId, TransactionFact> transactions = new HashMap<>();
+  final Map<TransactionId, TransactionFact> transactions = new LinkedHashMap<>();
   final Map<NodeId, AncestorCache.Entry> ancestors = new HashMap<>();
 
   /** The answers for {@link Needs#recentAncestors}. One is empty if its shard is down. */

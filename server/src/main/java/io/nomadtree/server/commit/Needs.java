@@ -167,6 +167,7 @@ final class Needs {
     if (!locks.isEmpty()) {
       dropUnstableHistories();
       dropUnstableFields();
+      dropUnstableTransactions();
     }
     return !locks.isEmpty() || hasFactQueries();
   }
@@ -204,6 +205,17 @@ final class Needs {
         addQuery(past);
       }
     }
+  }
+
+  private void dropUnstableTransactions() {
+    facts.transactions.forEach(
+        (id, fact) -> {
+          if (!fact.hasVerdict()
+              && facts.getLock(LockKey.ofUndecidedIds(id.getHomeKey())).needed != null) {
+            transactions.add(id);
+          }
+        });
+    facts.transactions.keySet().removeAll(transactions);
   }
 
   private static boolean isUnstable(FieldState field) {

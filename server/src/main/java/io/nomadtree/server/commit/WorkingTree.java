@@ -91,6 +91,7 @@ final class WorkingTree implements TreeFacts, TreeEffects {
 
   private long firstTimestamp = NodeHistory.LATEST;
   private long nonce;
+  private boolean hasWrittenHeader;
   private boolean isReadingOptionalFacts;
 
   /** An operation asks about its field several times in a row. */
@@ -114,6 +115,7 @@ final class WorkingTree implements TreeFacts, TreeEffects {
     firstTimestamp = Math.min(firstTimestamp, transaction.timestamp());
     nonce = transaction.nonce();
     undoLog.clear();
+    hasWrittenHeader = false;
     effects.begin(transaction);
   }
 
@@ -123,7 +125,7 @@ final class WorkingTree implements TreeFacts, TreeEffects {
 
   void rollBack() {
     undoLog.reversed().forEach(Runnable::run);
-    structureVersion++;
+    structureVersion += hasWrittenHeader ? 1 : 0;
   }
 
   /** Returns a number that changes whenever the path of an existing node can have changed. */
@@ -444,7 +446,11 @@ final class WorkingTree implements TreeFacts, TreeEffects {
 
   private TransactionFact getTransaction(TransactionId id, Lock lock) {
     needs.addLock(LockKey.ofResolution(id), lock);
-    return require(facts.transactions, id, () -> needs.transactions.add(id));
+    TransactionFact fact = require(facts.transactions, id, () -> needs.transactions.add(id));
+    if (!fact.hasVerdict()) {
+      needs.addLock(LockKey.ofUndecidedIds(id.getHomeKey()), Lock.READ);
+    }
+    return fact;
   }
 
   @Override
@@ -654,6 +660,7 @@ final class WorkingTree implements TreeFacts, TreeEffects {
 
   private void appendHeader(NodeId node, NodeHistory history, Header header) {
     checkHeaderWriteCount(node, history, header);
+    hasWrittenHeader = true;
     NodeState working = getNode(node);
     NodeHistory previousHistory = working.history;
     InsertedFields previousFields = working.initialFields;

@@ -35,6 +35,11 @@ public record LockKey(LockTarget target, NodeId node, String name) {
     return new LockKey(LockTarget.RESOLUTION, new NodeId(id.getHomeKey(), id.getNonce(), 0), "");
   }
 
+  /** The IDs of a home key that have no verdict yet. No transaction has the nonce 0. */
+  public static LockKey ofUndecidedIds(long homeKey) {
+    return new LockKey(LockTarget.RESOLUTION, new NodeId(homeKey, 0, 0), "");
+  }
+
   boolean isPartition() {
     return target == LockTarget.PARTITION;
   }

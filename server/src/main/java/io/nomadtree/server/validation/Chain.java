@@ -171,6 +171,13 @@ public final class Chain {
       return summary != null ? summary.operationCount : operations.size();
     }
 
+    /** A placeholder stands for any operations. */
+    private boolean canCreateNode() {
+      return Placeholders.isPlaceholder(envelope)
+          || operations.stream()
+              .anyMatch(each -> each.kind() == OperationKind.INSERT || each.kind() == OperationKind.ENSURE);
+    }
+
     private boolean hasEnding() {
       if (hasEnding == null) {
         hasEnding = summary != null ? summary.hasEnding : transaction.hasEnding();
@@ -222,6 +229,9 @@ public final class Chain {
 
   private long lastPrunedTimestamp;
   private boolean isComplete;
+
+  /** The newest failed link that can create a node. Each stored predecessor counts as such. */
+  private @Nullable Link lastFailedCreator;
 
   /** The newest loaded predecessor that waits after a restore, or has a new fallback. */
   private @Nullable Link lastUnrepeatedLink;
@@ -287,6 +297,9 @@ public final class Chain {
     link.redirects.clear();
     link.failure = verdict;
     failedLinks.addLast(link);
+    if (link.canCreateNode()) {
+      lastFailedCreator = link;
+    }
     if (isUnrepeated(verdict)) {
       lastUnrepeatedLink = link;
     }
@@ -496,6 +509,12 @@ public final class Chain {
   /** Returns whether a pending predecessor was decided before this chunk. It loads nothing. */
   boolean hasStoredPendingPredecessor() {
     return getOldestPendingPosition() < 0;
+  }
+
+  /** Returns whether a failed pending predecessor can have been meant to create a node. */
+  boolean hasFailedPendingCreator() {
+    loadPending();
+    return lastFailedCreator != null && isPending(lastFailedCreator);
   }
 
   boolean hasFailedPendingPredecessor() {
@@ -749,6 +768,7 @@ public final class Chain {
       }
       if (link.failure != null) {
         failedLinks.addFirst(link);
+        lastFailedCreator = lastFailedCreator == null ? link : lastFailedCreator;
       } else if (link.getOperationCount() == 0) {
         lastPrunedTimestamp = Math.max(lastPrunedTimestamp, link.timestamp);
       }

@@ -331,6 +331,11 @@ final class NodeResolver {
         && (recovered == null || !recovered.isResend());
   }
 
+  /** Returns false if {@link #resolveReference} accepts every pinned reference. */
+  boolean canPinTargetBeMissing() {
+    return requiresPinTargets() || chain.hasFailedPendingCreator();
+  }
+
   /** A restore can have lost the target for good, which a first attempt would have ignored. */
   private boolean requiresPinTarget(NodeId target) {
     return requiresPinTargets()

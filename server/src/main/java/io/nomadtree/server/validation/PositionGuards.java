@@ -37,9 +37,7 @@ record PositionGuards(
     NodeId node = insertion.node();
     NodeId parent = forwardParent(insertion.parent(), insertion.name());
     InsertedFields fields = insertion.fields();
-    if (fields.hasLiveReference()
-        || (fields.hasPinnedReference()
-            && (chain.hasFailedPendingPredecessor() || resolver.requiresPinTargets()))) {
+    if (fields.hasLiveReference() || (fields.hasPinnedReference() && resolver.canPinTargetBeMissing())) {
       fields = resolveReferences(fields);
     }
     checkDepth(parent);
