@@ -41,6 +41,7 @@ the [manual](../README.md#documentation) describes today's. [bugs/](bugs) has th
 - [Commit protocol: facts, coarse structure locks and escrow](commit-protocol.md)
 - [The latency of a commit: fsyncs, Raft messages and rounds](commit-latency.md)
 - [Leases on the positions of ancestors](position-leases.md)
+- [A budget for the locks of an attempt](lock-budget.md)
 - [Speed of the upload path](commit-speed.md)
 - [Batches of uploads](upload-batches.md)
 - [Requests, facts and effects as indexed bytes](indexed-requests.md)

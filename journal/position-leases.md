@@ -39,3 +39,20 @@ At under one upload in 5 s for each node, an upload asks the directory's shard, 
 | Allocated MB | 3.07 | 2.72 |
 
 `PositionLeaseScriptTest` fails in 4 cases if changes ignore leases, and in 2 if a new leader forgets them.
+
+## The rounds that remained
+
+A log of the needs of each further round, over 6,785 uploads of the same workload:
+
+| Need | Rounds | Change |
+|---|---|---|
+| Only the lock on a refused transaction's own ID | 1,701 | Each upload now locks the undecided IDs of its store in its first round. A resolve that finds no verdict takes that lock too, and reads again |
+| Prices that the node had not cached yet | 602 | None. They end once the cache is warm |
+| A lease that had ended before the timestamps were drawn, at a median wait of 315 ms | 163 | None |
+| Others | About 100 | None |
+
+We had expected the causes of refusals to need further facts. They almost never did.
+
+With 80 ms between the nodes of the simulation, a sync takes 409 to 428 ms, which is five round trips: two for the prepare, one for the decision, and two for the finish and the scans behind it.
+Answering a prepare while it replicates would save none, because the decision must not be logged before the locks are. Parallel commits would save one, at the price of a record on each participant
+([commit-latency.md](commit-latency.md#fewer-rounds)). Neither was built.

@@ -1,11 +1,11 @@
 package io.nomadtree.core;
 
-import io.nomadtree.protocol.OperationKind;
 import io.nomadtree.core.codec.DecodedOperation;
 import io.nomadtree.protocol.EarlierAttempt;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.GuardFailure;
 import io.nomadtree.protocol.Operation;
+import io.nomadtree.protocol.OperationKind;
 import io.nomadtree.protocol.Redirect;
 import io.nomadtree.protocol.Resolution;
 import io.nomadtree.protocol.Resolve;
@@ -55,7 +55,7 @@ public final class Resolutions {
   /** Returns the attempts that the leading resolves of a transaction name, newest first. */
   public static List<TransactionId> listEarlierAttempts(
       Transaction envelope, List<DecodedOperation> operations) {
-    if (operations.isEmpty() || operations.getFirst().kind() != OperationKind.RESOLVE) {
+    if (operations.isEmpty() || operations.get(0).kind() != OperationKind.RESOLVE) {
       return List.of();
     }
     List<Operation> resolves = new ArrayList<>(0);

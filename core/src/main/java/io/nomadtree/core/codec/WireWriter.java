@@ -35,25 +35,9 @@ public final class WireWriter {
     return 1 + CodedOutputStream.computeUInt32SizeNoTag(value);
   }
 
-  /** Returns the size of a 64-bit varint field. */
-  public static int computeLongVarintSize(long value) {
-    return 1 + CodedOutputStream.computeUInt64SizeNoTag(value);
-  }
-
   /** Discards the content and keeps the array, which no earlier result may share. */
   public void clear() {
     position = 0;
-  }
-
-  public WireWriter addLongVarint(int fieldNumber, long value) {
-    addNumber((fieldNumber << 3) | WireFormat.WIRETYPE_VARINT);
-    int offset = reserve(CodedOutputStream.computeUInt64SizeNoTag(value));
-    long rest = value;
-    for (; (rest & ~0x7fL) != 0; rest >>>= 7) {
-      bytes[offset++] = (byte) (rest | 0x80);
-    }
-    bytes[offset] = (byte) rest;
-    return this;
   }
 
   public WireWriter addVarint(int fieldNumber, int value) {

@@ -93,10 +93,21 @@ final class Attempt {
     }
   }
 
+  /** The result of a rehearsal, which has no proposal. */
+  static final class Rehearsed extends NomadtreeException {
+    private static final long serialVersionUID = 1L;
+
+    Rehearsed() {
+      super(ErrorCode.UNAVAILABLE, "the attempt has only learned its locks and facts");
+    }
+  }
+
   private record Answer(int shardId, PrepareResponse response) {}
 
   private final AttemptKey key;
   private final Upload upload;
+  private final AttemptPlan.Mode mode;
+  private final LockBudget budget = new LockBudget();
   private final Leadership leadership;
   private final Participant homeParticipant;
   private final ShardRouter router;
@@ -124,6 +135,7 @@ final class Attempt {
   Attempt(
       AttemptKey key,
       Upload upload,
+      AttemptPlan.Mode mode,
       Leadership leadership,
       Participant homeParticipant,
       ShardRouter router,
@@ -132,6 +144,7 @@ final class Attempt {
       MemoryReserver memoryReserver) {
     this.key = key;
     this.upload = upload;
+    this.mode = mode;
     this.leadership = leadership;
     this.homeParticipant = homeParticipant;
     this.router = router;
@@ -152,25 +165,28 @@ final class Attempt {
   /**
    * Encodes the first round, and returns the step that sends it.
    *
-   * @param earlierLocks those of an attempt that clashed
+   * @param earlier as {@link AttemptPlan#earlierFacts}
    */
-  Supplier<CompletableFuture<?>> createFirstRound(@Nullable Map<LockKey, Lock> earlierLocks) {
-    if (earlierLocks != null) {
-      plan.widenLocks(earlierLocks);
+  Supplier<CompletableFuture<?>> createFirstRound(@Nullable Facts earlier) {
+    if (earlier != null) {
+      plan.widenLocks(earlier.listHeldLocks());
+      if (mode == AttemptPlan.Mode.REHEARSED) {
+        plan.repeatQueries(earlier);
+      }
     }
     // Grants and rules follow paths, unless the token may write everywhere under no rule.
     boolean needsParents =
         !upload.context().grants().allows(Grants.Right.WRITE)
             || !upload.context().getRules().isEmpty();
-    return createRound(plan, needsParents, earlierLocks != null);
+    return createRound(plan, needsParents, earlier != null);
   }
 
   CompletableFuture<Proposal> getResult() {
     return result;
   }
 
-  Map<LockKey, Lock> getLocks() {
-    return facts.listHeldLocks();
+  Facts getFacts() {
+    return facts;
   }
 
   /**
@@ -196,7 +212,7 @@ final class Attempt {
   private Supplier<CompletableFuture<?>> createRound(
       Needs needs, boolean needsParents, boolean isOrdered) {
     Map<Integer, PrepareRequest> requests = new TreeMap<>();
-    shardRounds = needs.encodeByShard(shardMap);
+    shardRounds = needs.encodeByShard(shardMap, mode == AttemptPlan.Mode.REHEARSAL);
     for (Map.Entry<Integer, ShardRound> round : shardRounds.entrySet()) {
       int shardId = round.getKey();
       ByteString locks = round.getValue().getLocks();
@@ -302,7 +318,12 @@ final class Attempt {
   private long[] issueTimestamps() {
     leadership.observe(getHighestBase());
     long[] timestamps = new long[upload.chunk().size()];
-    Arrays.setAll(timestamps, _ -> leadership.issueVerdictTimestamp(key));
+    Arrays.setAll(
+        timestamps,
+        _ ->
+            mode == AttemptPlan.Mode.REHEARSAL
+                ? leadership.issueTimestamp()
+                : leadership.issueVerdictTimestamp(key));
     return timestamps;
   }
 
@@ -347,18 +368,19 @@ final class Attempt {
     Evaluator evaluator =
         new Evaluator(
             upload.context(), upload.chunk(), facts, createPredecessorLoader(), timestamps);
-    List<Evaluator.Outcome> outcomes = new ArrayList<>();
-    long effectBytes = 0;
-    for (int i = 0; i < timestamps.length; i++) {
-      outcomes.add(evaluator.evaluate(upload.chunk().get(i), timestamps[i]));
-      for (EffectWriter.Part part : outcomes.getLast().effects()) {
-        effectBytes += part.serialized().size();
-      }
-    }
     Needs needs = evaluator.getNeeds();
+    List<Evaluator.Outcome> outcomes = new ArrayList<>(timestamps.length);
+    int completeCount = evaluateChunk(evaluator, timestamps, outcomes);
     if (needs.planNextRound()) {
+      if (mode == AttemptPlan.Mode.BUDGETED) {
+        budget.chargeRound(
+            evaluator.getStepCount(), Math.min(completeCount, timestamps.length - 1));
+      }
       var _ = createRound(needs, /* needsParents= */ false, /* isOrdered= */ false).get();
       return;
+    }
+    if (mode == AttemptPlan.Mode.REHEARSAL) {
+      throw new Rehearsed();
     }
     LeaseConflict conflict =
         outcomes.isEmpty() || Trials.isDiscarded(upload.context().request(), outcomes)
@@ -368,6 +390,12 @@ final class Attempt {
       awaitLeases(conflict, needs);
       return;
     }
+    long effectBytes = 0;
+    for (Evaluator.Outcome outcome : outcomes) {
+      for (EffectWriter.Part part : outcome.effects()) {
+        effectBytes += part.serialized().size();
+      }
+    }
     reserveMemory(effectBytes);
     DeviceRecord device =
         upload.isComplete() ? upload.context().getUpdatedDevice(!outcomes.isEmpty()) : null;
@@ -375,6 +403,30 @@ final class Attempt {
         new DecisionEncoder(upload.context(), shardMap)
             .encode(key, outcomes, tokensByShard, device);
     result.complete(new Proposal(entry, outcomes, device));
+  }
+
+  /** Fills {@code outcomes}, and returns how many leading transactions lacked no fact. */
+  private int evaluateChunk(
+      Evaluator evaluator, long[] timestamps, List<Evaluator.Outcome> outcomes) {
+    int completeCount = 0;
+    try {
+      for (int i = 0; i < timestamps.length; i++) {
+        if (i > 0) {
+          budget.checkEvaluation(evaluator.getStepCount(), i - 1);
+        }
+        outcomes.add(evaluator.evaluate(upload.chunk().get(i), timestamps[i]));
+        completeCount += evaluator.getNeeds().hasFactQueries() ? 0 : 1;
+      }
+    } catch (NomadtreeException e) {
+      // A limit counts only on real facts, and the next round replaces the assumed ones.
+      if (e.getCode() != ErrorCode.LIMIT_EXCEEDED || !evaluator.getNeeds().hasAssumptions) {
+        throw e;
+      }
+    } catch (IllegalStateException e) {
+      // Under its weak locks, the facts of two rounds can contradict each other.
+      throw mode == AttemptPlan.Mode.REHEARSAL ? new Rehearsed() : e;
+    }
+    return completeCount;
   }
 
   /**

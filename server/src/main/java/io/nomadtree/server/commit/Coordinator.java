@@ -17,8 +17,6 @@ import io.nomadtree.server.rpc.StaleShardMapException;
 import io.nomadtree.server.rules.SourceCache;
 import io.nomadtree.server.runtime.MemoryBudget;
 import io.nomadtree.server.shard.Leadership;
-import io.nomadtree.server.shard.Lock;
-import io.nomadtree.server.shard.LockKey;
 import io.nomadtree.server.shard.Participant;
 import io.nomadtree.server.shard.ShardKeys;
 import io.nomadtree.server.storage.Messages;
@@ -35,7 +33,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Decides the uploads whose home is on this shard, one at a time for each home key, so that a
@@ -66,6 +63,10 @@ public final class Coordinator {
   private final DecisionFinisher finisher;
   private final AttemptBatcher batcher;
   private final Set<AttemptKey> runningAttempts = ConcurrentHashMap.newKeySet();
+
+  /** The running attempts that never commit. */
+  private final Set<AttemptKey> rehearsals = ConcurrentHashMap.newKeySet();
+
   private final Map<Long, Deque<Runnable>> queuesByHomeKey = new HashMap<>();
   private final Map<Long, MemoryBudget.Reservation> reservationsByHomeKey =
       new ConcurrentHashMap<>();
@@ -177,7 +178,9 @@ public final class Coordinator {
    */
   public CompletableFuture<Void> awaitRunningAttempts() {
     CompletableFuture<Void> ended = new CompletableFuture<>();
-    awaitAttempts(new HashSet<>(runningAttempts), 0, ended);
+    Set<AttemptKey> attempts = new HashSet<>(runningAttempts);
+    attempts.removeAll(rehearsals);
+    awaitAttempts(attempts, 0, ended);
     return ended;
   }
 
@@ -262,7 +265,7 @@ public final class Coordinator {
         && (!upload.isComplete() || upload.context().getUpdatedDevice(false) == null)) {
       result.complete(upload.createResponse(List.of(), null).build());
     } else {
-      runAttempt(upload, null, 0, result);
+      runAttempt(upload, AttemptPlan.FIRST, result);
     }
   }
 
@@ -270,19 +273,12 @@ public final class Coordinator {
     Futures.runAsync(step, leadership.getEnvironment().getCommitPool(), result);
   }
 
-  private void retry(
-      Upload upload,
-      @Nullable Map<LockKey, Lock> earlierLocks,
-      int retryCount,
-      CompletableFuture<UploadResponse> result) {
-    runOnPool(() -> runAttempt(upload, earlierLocks, retryCount, result), result);
+  private void retry(Upload upload, AttemptPlan plan, CompletableFuture<UploadResponse> result) {
+    runOnPool(() -> runAttempt(upload, plan, result), result);
   }
 
   private void runAttempt(
-      Upload upload,
-      @Nullable Map<LockKey, Lock> earlierLocks,
-      int retryCount,
-      CompletableFuture<UploadResponse> result) {
+      Upload upload, AttemptPlan plan, CompletableFuture<UploadResponse> result) {
     AttemptKey key =
         AttemptKey.newBuilder()
             .setShardId(leadership.getShardId())
@@ -295,15 +291,19 @@ public final class Coordinator {
         new Attempt(
             key,
             upload,
+            plan.mode(),
             leadership,
             participant,
             router,
             downShardIds,
             memory.getChainMemory(),
             usage -> reservation.tryGrow(estimateHeapBytes(request, usage)));
-    Supplier<CompletableFuture<?>> firstRound = attempt.createFirstRound(earlierLocks);
+    Supplier<CompletableFuture<?>> firstRound = attempt.createFirstRound(plan.earlierFacts());
+    if (plan.mode() == AttemptPlan.Mode.REHEARSAL) {
+      rehearsals.add(key);
+    }
     runningAttempts.add(key);
-    leadership.execute(() -> batcher.add(key, earlierLocks != null, firstRound));
+    leadership.execute(() -> batcher.add(key, plan.earlierFacts() != null, firstRound));
     Futures.onComplete(
         attempt.getResult(),
         leadership.getExecutor(),
@@ -316,7 +316,7 @@ public final class Coordinator {
           } else {
             abort(key, attempt);
             String problem = "the transaction and its effects exceed " + MAX_ENTRY_BYTES + " bytes";
-            retry(shrinkOversized(upload, attempt, problem), null, 0, result);
+            retry(shrinkOversized(upload, attempt, problem), AttemptPlan.FIRST, result);
           }
         },
         error -> {
@@ -327,26 +327,39 @@ public final class Coordinator {
           if (error instanceof Attempt.InsufficientMemory insufficient) {
             // Doubling bounds the number of restarts.
             loadUpload(request, estimateHeapBytes(request, insufficient.usage.toDoubled()), result);
+          } else if (error instanceof LockBudget.Exceeded exceeded) {
+            retryWithinBudget(upload, exceeded.transactionIndex, result);
+          } else if (error instanceof Attempt.Rehearsed) {
+            retry(upload, AttemptPlan.afterRehearsal(attempt.getFacts()), result);
           } else if (error instanceof LeaseConflict conflict) {
             leadership.whenDone(
                 conflict.revokeAndAwait(leadership, router),
-                () -> retry(upload, attempt.getLocks(), retryCount, result));
+                () -> retry(upload, plan.withEarlierFacts(attempt.getFacts()), result));
           } else if ((isClash || error instanceof StaleShardMapException)
-              && retryCount < MAX_LOCK_RETRY_COUNT) {
-            retry(upload, attempt.getLocks(), retryCount + 1, result);
+              && plan.clashCount() < MAX_LOCK_RETRY_COUNT) {
+            retry(upload, plan.afterClash(attempt.getFacts()), result);
           } else if (attempt.recordBlockedShard(error)) {
-            retry(upload, null, retryCount, result);
+            retry(upload, plan.withoutEarlierFacts(), result);
           } else if (error.getCode() == ErrorCode.LIMIT_EXCEEDED
               && QueuedTransaction.countOperations(upload.chunk()) > 0) {
             retry(
                 shrinkOversized(upload, attempt, String.valueOf(error.getMessage())),
-                null,
-                0,
+                AttemptPlan.FIRST,
                 result);
           } else {
             retryPrefix(upload, error, result);
           }
         });
+  }
+
+  /** Commits the transactions before an expensive one, and later that one alone. */
+  private void retryWithinBudget(
+      Upload upload, int expensiveIndex, CompletableFuture<UploadResponse> result) {
+    if (upload.chunk().size() > 1) {
+      retry(upload.truncate(Math.max(1, expensiveIndex)), AttemptPlan.FIRST, result);
+    } else {
+      retry(upload, AttemptPlan.REHEARSAL, result);
+    }
   }
 
   private static Upload shrinkOversized(Upload upload, Attempt attempt, String problem) {
@@ -377,7 +390,7 @@ public final class Coordinator {
       }
     }
     if (count > 0) {
-      retry(upload.truncate(count), null, 0, result);
+      retry(upload.truncate(count), AttemptPlan.FIRST, result);
     } else if (upload.storedVerdicts().isEmpty()) {
       result.completeExceptionally(error);
     } else {
@@ -427,6 +440,7 @@ public final class Coordinator {
   /** A participant that misses the abort asks for it later. */
   private void abort(AttemptKey key, Attempt attempt) {
     runningAttempts.remove(key);
+    rehearsals.remove(key);
     participant.releaseLocal(key);
     batcher.remove(key);
     for (int shardId : attempt.getLockedShardIds()) {

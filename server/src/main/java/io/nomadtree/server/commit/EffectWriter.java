@@ -198,20 +198,17 @@ final class EffectWriter {
    * Adds an add, max or min.
    *
    * @param creator opened the node's validity interval
-   * @param previous the field's value after the tree's write batch {@code batchNumber}
+   * @param previous the field's value as the evaluation has read it
    */
-  void addRelativeField(
-      Cell cell, Writer writer, Value operand, Writer creator, Value previous, long batchNumber) {
+  void addRelativeField(Cell cell, Writer writer, Value operand, Writer creator, Value previous) {
     int suffixSize =
         WireWriter.FIXED64_FIELD_BYTES
             + WireWriter.computeVarintSize(creator.operationIndex())
-            + WireWriter.computeSize(previous.getSerializedSize())
-            + WireWriter.computeLongVarintSize(batchNumber);
+            + WireWriter.computeSize(previous.getSerializedSize());
     writeField(cell, writer, operand, suffixSize)
         .addFixed64(FieldWrite.CREATION_TIMESTAMP_FIELD_NUMBER, creator.timestamp())
         .addVarint(FieldWrite.CREATION_INDEX_FIELD_NUMBER, creator.operationIndex())
-        .addField(FieldWrite.PREVIOUS_VALUE_FIELD_NUMBER, previous)
-        .addLongVarint(FieldWrite.BATCH_NUMBER_FIELD_NUMBER, batchNumber);
+        .addField(FieldWrite.PREVIOUS_VALUE_FIELD_NUMBER, previous);
   }
 
   /** Writes a {@link FieldWrite} except for its last {@code suffixSize} bytes. */

@@ -16,8 +16,6 @@ import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.protocol.Verdict;
 import io.nomadtree.protocol.VerdictStatus;
 import io.nomadtree.server.proto.TransactionFact;
-import io.nomadtree.server.shard.Lock;
-import io.nomadtree.server.shard.LockKey;
 import io.nomadtree.server.tree.NodeHistory;
 import io.nomadtree.server.tree.Writer;
 import io.nomadtree.server.validation.Chain;
@@ -138,6 +136,10 @@ final class Evaluator {
   /** Returns the locks that the evaluation used and the facts that it lacked. */
   Needs getNeeds() {
     return needs;
+  }
+
+  long getStepCount() {
+    return tree.getStepCount();
   }
 
   Outcome evaluate(QueuedTransaction queued, long timestamp) {

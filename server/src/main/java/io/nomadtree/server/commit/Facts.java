@@ -42,10 +42,10 @@ final class Facts {
   final EntryTable<FieldState> fields;
   final Map<Query.PastField, FieldFact> pastFields = new LinkedHashMap<>();
   final Map<Query.WriterSummary, List<Writer>> writerSummaries = new HashMap<>();
-  final Map<Cell, TreeFacts.Slot> slots = new HashMap<>();
+  final Map<Cell, TreeFacts.Slot> slots = new LinkedHashMap<>();
   final Map<Needs.Since, SubtreeFact> subtrees = new HashMap<>();
-  final Map<Needs.Since, ChildrenFact> children = new HashMap<>();
-  final Map<Needs.Since, DetailFact> details = new HashMap<>();
+  final Map<Needs.Since, ChildrenFact> children = new LinkedHashMap<>();
+  final Map<Needs.Since, DetailFact> details = new LinkedHashMap<>();
   final Map<TransactionId, TransactionFact> transactions = new LinkedHashMap<>();
   final Map<NodeId, AncestorCache.Entry> ancestors = new HashMap<>();
 

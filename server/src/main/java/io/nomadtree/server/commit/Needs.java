@@ -2,6 +2,7 @@ package io.nomadtree.server.commit;
 
 import io.nomadtree.core.NodeId;
 import io.nomadtree.protocol.TransactionId;
+import io.nomadtree.server.proto.LockTarget;
 import io.nomadtree.server.proto.SinceQuery;
 import io.nomadtree.server.rpc.KeyRange;
 import io.nomadtree.server.rpc.ShardMap;
@@ -55,6 +56,9 @@ final class Needs {
   /** Whether {@link WorkingTree#readOptionalFacts} has asked for some of the facts. */
   boolean hasOptionalFacts;
 
+  /** Whether the evaluation has gone on with an assumed answer to one of the queries. */
+  boolean hasAssumptions;
+
   /** Allocates for about {@code operationCount} needs. */
   Needs(Facts facts, int operationCount) {
     this.facts = facts;
@@ -80,6 +84,29 @@ final class Needs {
           LockState state = facts.getLock(key);
           setNeeded(state, widen(state.needed, lock, state));
         });
+  }
+
+  /**
+   * Asks for the facts of another attempt whose locks it has. It leaves out subtrees and long
+   * texts, which can pass the limits of a single answer.
+   */
+  void repeatQueries(Facts earlier) {
+    for (int i = 0; i < earlier.nodes.size(); i++) {
+      NodeState node = earlier.nodes.get(i);
+      if (node.stored != null && node.partition.held != null) {
+        addHistory(facts.getNode(node.node));
+      }
+    }
+    for (int i = 0; i < earlier.fields.size(); i++) {
+      FieldState field = earlier.fields.get(i);
+      if (field.stored != null && field.owner.partition.held != null) {
+        int limit = Math.max(1, field.stored.versions().size());
+        addField(facts.getField(facts.getNode(field.node), field.name), limit, NodeHistory.LATEST);
+      }
+    }
+    earlier.slots.keySet().forEach(slot -> addQuery(new Query.Slot(slot)));
+    children.addAll(earlier.children.keySet());
+    details.addAll(earlier.details.keySet());
   }
 
   private void setNeeded(LockState state, Lock lock) {
@@ -230,12 +257,16 @@ final class Needs {
    * Returns the round, in ascending shard order, and records its locks as held. Any round but the
    * first needs {@link #planNextRound} before.
    */
-  SortedMap<Integer, ShardRound> encodeByShard(ShardMap shardMap) {
+  SortedMap<Integer, ShardRound> encodeByShard(ShardMap shardMap, boolean isRehearsal) {
     RoundsByShard rounds = new RoundsByShard(facts, shardMap);
     for (LockState state : locks) {
       state.held = Objects.requireNonNull(state.needed);
       state.needed = null;
-      rounds.get(state.node).addLock(state.getKey(), state.held);
+      if (!isRehearsal) {
+        rounds.get(state.node).addLock(state.getKey(), state.held);
+      } else if (state.isPartition() || state.target == LockTarget.RESOLUTION) {
+        rounds.get(state.node).addLock(state.getKey(), Lock.READ);
+      }
     }
     for (Query item : items) {
       rounds.get(item.getNode()).addItem(item);

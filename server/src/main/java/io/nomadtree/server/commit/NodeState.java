@@ -29,6 +29,9 @@ final class NodeState extends EntryTable.Entry implements Query {
   /** Whether its ID is one that only a transaction of the chunk can insert. */
   boolean hasChunkNonce;
 
+  /** See {@link WorkingTree#assumeAbsent}. */
+  boolean isAssumedAbsent;
+
   NodeState(NodeId node, LockState partition) {
     super(node, "");
     this.partition = partition;

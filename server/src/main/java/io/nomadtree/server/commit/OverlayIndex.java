@@ -3,10 +3,10 @@ package io.nomadtree.server.commit;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.server.tree.Header;
 import io.nomadtree.server.tree.NodeHistory;
+import io.nomadtree.server.tree.Writer;
 import io.nomadtree.server.validation.TreeFacts;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -26,7 +26,7 @@ final class OverlayIndex {
   /** The touched nodes and their ancestors, under each parent that they have had. */
   private final Map<NodeId, Set<NodeId>> childrenByParent = new HashMap<>();
 
-  private final Set<NodeId> indexedNodes = new HashSet<>();
+  private final Map<NodeId, Writer> lastIndexedWriters = new HashMap<>();
   private final Map<NodeId, List<String>> fieldsByNode = new HashMap<>();
   private final Map<NodeId, List<TreeFacts.Reference>> referencesByTarget = new HashMap<>();
 
@@ -79,10 +79,14 @@ final class OverlayIndex {
       if (history == null || history.isEmpty()) {
         continue;
       }
-      indexedNodes.add(node);
-      for (Header header : history.headers()) {
+      // A failed transaction has taken its headers back, so only a timestamp tells the new ones.
+      Writer indexed = lastIndexedWriters.put(node, history.getLatest().writer());
+      for (Header header : history.headers().reversed()) {
+        if (indexed != null && indexed.isAfter(header.writer())) {
+          break;
+        }
         childrenByParent.computeIfAbsent(header.parent(), _ -> new LinkedHashSet<>()).add(node);
-        if (!indexedNodes.contains(header.parent())) {
+        if (!lastIndexedWriters.containsKey(header.parent())) {
           unindexedNodes.add(header.parent());
         }
       }

@@ -37,7 +37,9 @@ final class Planner {
   /** Returns the shards that the first round of {@code transaction} alone would ask. */
   static Set<Integer> listShardIds(QueuedTransaction transaction, ShardMap shardMap) {
     List<QueuedTransaction> chunk = List.of(transaction);
-    return plan(chunk, new Facts(chunk), CompiledRules.NONE).encodeByShard(shardMap).keySet();
+    return plan(chunk, new Facts(chunk), CompiledRules.NONE)
+        .encodeByShard(shardMap, /* isRehearsal= */ false)
+        .keySet();
   }
 
   /** Returns the first round of an attempt whose {@code facts} are empty. */

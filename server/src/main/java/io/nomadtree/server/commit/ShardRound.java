@@ -119,12 +119,12 @@ final class ShardRound {
     facts.horizon = Math.max(facts.horizon, answers.getHorizon());
     PackedReader input = new PackedReader(answers.getItems());
     for (int i = 0; i < items.size(); i++) {
-      readAnswer(items.get(i), input, answers.getBatchNumber());
+      readAnswer(items.get(i), input);
     }
     PackedHistories.decode(
         answers.getHistories(), (node, history) -> facts.getNode(node).addHistory(history));
     if (!answers.getFields().isEmpty()) {
-      readOtherFields(new PackedReader(answers.getFields()), answers.getBatchNumber());
+      readOtherFields(new PackedReader(answers.getFields()));
     }
     for (int i = 0; i < answers.getSubtreesCount(); i++) {
       facts.subtrees.put(toKey(query.getSubtrees(i)), answers.getSubtrees(i));
@@ -140,10 +140,10 @@ final class ShardRound {
     }
   }
 
-  private void readAnswer(Query item, PackedReader input, long batchNumber) {
+  private void readAnswer(Query item, PackedReader input) {
     switch (item) {
       case NodeState node -> node.addHistory(PackedHistories.read(input, node.node));
-      case FieldState field -> field.addFact(FieldFact.read(input, batchNumber));
+      case FieldState field -> field.addFact(FieldFact.read(input));
       case Facts.BlockState block -> block.isTaken = input.readBoolean();
       case Query.Ensure(LockState slot, NodeState child) -> {
         NodeHistory history = PackedHistories.read(input, child.node);
@@ -158,7 +158,7 @@ final class ShardRound {
       case Query.Slot slot -> readSlot(slot.cell(), input);
       case Query.WriterSummary summary ->
           facts.writerSummaries.put(summary, WriterSummaryQuery.readAnswer(input));
-      case Query.PastField past -> facts.pastFields.put(past, FieldFact.read(input, batchNumber));
+      case Query.PastField past -> facts.pastFields.put(past, FieldFact.read(input));
     }
   }
 
@@ -167,11 +167,11 @@ final class ShardRound {
     facts.slots.put(slot, new TreeFacts.Slot(child, child != null && input.readBoolean()));
   }
 
-  private void readOtherFields(PackedReader input, long batchNumber) {
+  private void readOtherFields(PackedReader input) {
     while (input.hasNext()) {
       facts
           .getField(facts.getNode(input.readNode()), input.readText())
-          .addFact(FieldFact.read(input, batchNumber));
+          .addFact(FieldFact.read(input));
     }
   }
 

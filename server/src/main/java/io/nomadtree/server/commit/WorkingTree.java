@@ -59,6 +59,8 @@ final class WorkingTree implements TreeFacts, TreeEffects {
   /** So many headers of a node do not count toward {@link CommitLimit#HEADER_READS}. */
   private static final int UNCOUNTED_HEADER_COUNT = 256;
 
+  private static final int HEADERS_PER_STEP = 64;
+
   /** So many listings of a node's children do not count toward {@link CommitLimit#CHILD_READS}. */
   private static final int UNCOUNTED_LISTING_COUNT = 4;
 
@@ -83,6 +85,7 @@ final class WorkingTree implements TreeFacts, TreeEffects {
   private final EffectWriter effects = new EffectWriter();
   private int structureVersion;
   private long headerReadCount;
+  private long stepCount;
   private final Map<NodeId, Integer> listingCountsByParent = new HashMap<>();
   private long childReadCount;
 
@@ -133,6 +136,11 @@ final class WorkingTree implements TreeFacts, TreeEffects {
     return structureVersion;
   }
 
+  /** Returns a measure of the work so far: the guards' reads of nodes and of listed children. */
+  long getStepCount() {
+    return stepCount + headerReadCount / HEADERS_PER_STEP;
+  }
+
   private void lockPartition(NodeId member, Lock lock) {
     needs.addLock(facts.getPartition(member), lock);
   }
@@ -180,6 +188,7 @@ final class WorkingTree implements TreeFacts, TreeEffects {
               && isChunkNonce.test(state.node.group());
       state.history = state.hasChunkNonce ? NodeHistory.EMPTY : history;
       state.initialFields = null;
+      state.isAssumedAbsent = false;
     }
   }
 
@@ -194,6 +203,7 @@ final class WorkingTree implements TreeFacts, TreeEffects {
 
   @Override
   public NodeHistory getHistory(NodeId node) {
+    stepCount++;
     NodeHistory history = peekHistory(node);
     if (history == null) {
       requestHistory(node, Lock.READ);
@@ -243,6 +253,27 @@ final class WorkingTree implements TreeFacts, TreeEffects {
   }
 
   @Override
+  public void assumeAbsent(NodeId node) {
+    NodeState state = getNode(node);
+    if (state.history == null) {
+      requestHistory(node, Lock.EXCLUSIVE);
+      needs.hasAssumptions = true;
+      state.history = NodeHistory.EMPTY;
+      state.isAssumedAbsent = true;
+    }
+  }
+
+  @Override
+  public Slot getSlotOrAssumeUnused(NodeId parent, String name) {
+    try {
+      return getSlot(parent, name, /* isTaking= */ true);
+    } catch (MissingFact _) {
+      needs.hasAssumptions = true;
+      return Slot.UNUSED;
+    }
+  }
+
+  @Override
   public Header getHeader(NodeId node) {
     NodeHistory history = getHistory(node);
     if (history.isEmpty()) {
@@ -267,7 +298,9 @@ final class WorkingTree implements TreeFacts, TreeEffects {
    */
   @Override
   public void confirmAbsent(NodeId node) {
-    if (!isNew(node) && !Lock.EXCLUSIVE.equals(getNode(node).partition.held)) {
+    if (!isNew(node)
+        && !getNode(node).isAssumedAbsent
+        && !Lock.EXCLUSIVE.equals(getNode(node).partition.held)) {
       requestHistory(node, Lock.EXCLUSIVE);
       throw new MissingFact();
     }
@@ -373,6 +406,7 @@ final class WorkingTree implements TreeFacts, TreeEffects {
       childReadCount += Math.max(live.size(), changed.size());
       CommitLimit.CHILD_READS.checkSize(childReadCount);
     }
+    stepCount += live.size() + changed.size();
     return new Children(live, changed);
   }
 
@@ -699,9 +733,7 @@ final class WorkingTree implements TreeFacts, TreeEffects {
     }
     append(field.written, FieldVersion.create(writer, previous, operand));
     if (isRelative) {
-      // A new node has no page, and nobody else can have written to it.
-      long batchNumber = field.stored == null ? Long.MAX_VALUE : field.stored.batchNumber();
-      effects.addRelativeField(cell, writer, operand, creator, previous, batchNumber);
+      effects.addRelativeField(cell, writer, operand, creator, previous);
     } else {
       effects.addField(cell, writer, operand);
     }

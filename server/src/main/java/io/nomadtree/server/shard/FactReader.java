@@ -106,8 +106,7 @@ final class FactReader {
     return facts
         .setItems(answers.build())
         .setHistories(PackedHistories.encode(histories))
-        .setFields(fields.build())
-        .setBatchNumber(reader.getBatchNumber());
+        .setFields(fields.build());
   }
 
   private long estimateAnswerBytes() {

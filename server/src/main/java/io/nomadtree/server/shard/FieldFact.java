@@ -11,11 +11,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param versions newest first, without the value that the insert gave
  * @param initialValue that value if there are fewer versions than the limit, or else null
- * @param batchNumber the answer includes at least this many of the tree's write batches
  */
-public record FieldFact(
-    List<FieldVersion> versions, @Nullable Value initialValue, long batchNumber) {
-  public static FieldFact read(PackedReader input, long batchNumber) {
+public record FieldFact(List<FieldVersion> versions, @Nullable Value initialValue) {
+  public static FieldFact read(PackedReader input) {
     int versionCount = input.readInt();
     List<FieldVersion> versions = List.of();
     if (versionCount > 0) {
@@ -25,7 +23,7 @@ public record FieldFact(
       }
       versions = List.of(array);
     }
-    return new FieldFact(versions, input.readBoolean() ? input.readValue() : null, batchNumber);
+    return new FieldFact(versions, input.readBoolean() ? input.readValue() : null);
   }
 
   /** Encodes an answer. Versions and the value are copied as stored. */

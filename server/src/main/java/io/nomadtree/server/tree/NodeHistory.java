@@ -22,10 +22,18 @@ public record NodeHistory(List<Header> headers, List<Header> forwardings) {
   /** A timestamp above every commit. */
   public static final long LATEST = Long.MAX_VALUE;
 
+  private static final int MAX_COPIED_COUNT = 32;
+
   /** With only the JDK's two immutable classes of lists, the compiler inlines every access. */
   public NodeHistory {
-    headers = List.copyOf(headers);
-    forwardings = List.copyOf(forwardings);
+    headers = copyUnlessLong(headers);
+    forwardings = copyUnlessLong(forwardings);
+  }
+
+  private static List<Header> copyUnlessLong(List<Header> versions) {
+    return versions instanceof GrowingHeaders && versions.size() > MAX_COPIED_COUNT
+        ? versions
+        : List.copyOf(versions);
   }
 
   public NodeHistory(List<Header> headers) {
@@ -83,20 +91,19 @@ public record NodeHistory(List<Header> headers, List<Header> forwardings) {
 
   /** Returns the first ensure after {@code writer} that opened a new validity interval, or null. */
   public @Nullable Writer findCreationAfter(Writer writer) {
-    for (Header header : headers) {
-      if (header.isCreation() && header.writer().isAfter(writer)) {
-        return header.writer();
-      }
+    Writer creation = null;
+    for (int i = headers.size() - 1; i >= 0 && headers.get(i).writer().isAfter(writer); i--) {
+      creation = headers.get(i).isCreation() ? headers.get(i).writer() : creation;
     }
-    return null;
+    return creation;
   }
 
   public NodeHistory append(Header header) {
     if (isEmpty() && !header.isForwarding()) {
       return new NodeHistory(List.of(header), forwardings);
     }
-    List<Header> extended = new ArrayList<>(header.isForwarding() ? forwardings : headers);
-    extended.add(header);
+    List<Header> extended =
+        GrowingHeaders.append(header.isForwarding() ? forwardings : headers, header);
     return header.isForwarding()
         ? new NodeHistory(headers, extended)
         : new NodeHistory(extended, forwardings);

@@ -151,6 +151,12 @@ class Rows extends RowCache.Entry {
     Block block = findBlock(TreeKeys.getFirstIdOfBlock(node));
     if (block != null) {
       ByteString encoded = block.encodeWithHeader(node, header);
+      if (encoded.size() > MAX_BLOCK_BYTES) {
+        // Each further header would copy the block again.
+        table = RowTable.EMPTY;
+        updateWeight();
+        return;
+      }
       reserve(1, RowTable.HEADER_BYTES + encoded.size());
       int row = useBlock(table, node);
       if (row != RowTable.NONE) {

@@ -31,11 +31,6 @@ public final class TreeReader implements Ancestry, AutoCloseable {
     this.partitions = partitions;
   }
 
-  /** Returns how many of the tree's write batches this reader sees at least. */
-  public long getBatchNumber() {
-    return partitions.getBatchNumber();
-  }
-
   /** Opens a reader of the same tree that has every batch written by now. */
   TreeReader openNewReader() {
     return new TreeReader(partitions.openNewReader());

@@ -21,15 +21,23 @@ import org.jspecify.annotations.Nullable;
  */
 final class BatchingTree implements LiveTree {
   private final TreeFacts tree;
+  private final boolean assumesFreeNames;
   private @Nullable MissingFact missing;
 
-  private BatchingTree(TreeFacts tree) {
+  private BatchingTree(TreeFacts tree, boolean assumesFreeNames) {
     this.tree = tree;
+    this.assumesFreeNames = assumesFreeNames;
   }
 
   /** Returns the result of {@code computation}, or throws if an answer that it used was missing. */
   static <T> T compute(TreeFacts tree, Function<LiveTree, T> computation) {
-    BatchingTree batching = new BatchingTree(tree);
+    return compute(tree, /* assumesFreeNames= */ false, computation);
+  }
+
+  /** With {@code assumesFreeNames}, a missing holder of a name does not make it throw. */
+  static <T> T compute(
+      TreeFacts tree, boolean assumesFreeNames, Function<LiveTree, T> computation) {
+    BatchingTree batching = new BatchingTree(tree, assumesFreeNames);
     T result = computation.apply(batching);
     if (batching.missing != null) {
       throw batching.missing;
@@ -103,7 +111,9 @@ final class BatchingTree implements LiveTree {
   @Override
   public @Nullable NodeId findChild(NodeId parent, String name) {
     TreeFacts.Slot slot =
-        read(() -> tree.getSlot(parent, name, /* isTaking= */ true), TreeFacts.Slot.UNUSED);
+        assumesFreeNames
+            ? tree.getSlotOrAssumeUnused(parent, name)
+            : read(() -> tree.getSlot(parent, name, /* isTaking= */ true), TreeFacts.Slot.UNUSED);
     return slot.isPresent() ? slot.child() : null;
   }
 }

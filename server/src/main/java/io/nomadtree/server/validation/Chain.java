@@ -175,7 +175,9 @@ public final class Chain {
     private boolean canCreateNode() {
       return Placeholders.isPlaceholder(envelope)
           || operations.stream()
-              .anyMatch(each -> each.kind() == OperationKind.INSERT || each.kind() == OperationKind.ENSURE);
+              .anyMatch(
+                  each ->
+                      each.kind() == OperationKind.INSERT || each.kind() == OperationKind.ENSURE);
     }
 
     private boolean hasEnding() {

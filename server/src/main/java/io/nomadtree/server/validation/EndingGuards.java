@@ -41,6 +41,12 @@ final class EndingGuards {
   private final SuccessorGuard successors;
   private final List<Expansion> expansions = new ArrayList<>(0);
 
+  /**
+   * Each merge of a chain needs the facts for the copies of the one before, and would take its own
+   * rounds. So all but the first of an evaluation assume that their copies meet no namesakes.
+   */
+  private boolean hasMergedChildren;
+
   EndingGuards(
       TreeFacts tree,
       TreeEffects effects,
@@ -171,7 +177,8 @@ final class EndingGuards {
 
   private void mergeWithChildren(
       NodeId node, NodeId into, DiscardGuard.Observed observed, Writer writer) {
-    MergePlan plan = BatchingTree.compute(tree, live -> MergePlan.create(live, node, into));
+    MergePlan plan =
+        BatchingTree.compute(tree, hasMergedChildren, live -> MergePlan.create(live, node, into));
 
     Map<NodeId, Map<String, Value>> fieldsBySource = new HashMap<>();
     List<TreeFacts.Reference> incoming = new ArrayList<>();
@@ -182,6 +189,8 @@ final class EndingGuards {
           effects.lockStructure(pair.source());
           if (!pair.isCopy()) {
             combined.add(pair.source());
+          } else if (hasMergedChildren) {
+            tree.assumeAbsent(pair.destination());
           }
           MissingFact.forEach(
               List.<Runnable>of(
@@ -219,6 +228,7 @@ final class EndingGuards {
           move.child(), header.withPosition(writer, move.parent(), header.name()));
     }
     expansions.add(new Expansion(writer, node, plan.pairs()));
+    hasMergedChildren = true;
   }
 
   /** A later delete finds a copied reference only through the ancestors of its target. */

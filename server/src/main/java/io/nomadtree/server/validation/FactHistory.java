@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * writes nothing on most of the nodes that it ends, and nothing on their fields.
  */
 final class FactHistory {
+  private static final int MIN_SEARCHED_HEADER_COUNT = 4;
   private static final Value TRUE = Values.ofBoolean(true);
 
   /**
@@ -52,12 +53,23 @@ final class FactHistory {
     if (fact.kind() == Fact.Kind.FIELD) {
       return findFieldVersion(fact.toCell(), base, condition);
     }
-    for (Version version : listStructuralVersions(fact).reversed()) {
-      if (version.writer.timestamp() > base && condition.test(version)) {
-        return version;
+    List<Header> headers = tree.getHistory(getSubject(fact)).headers();
+    // A node can have thousands of headers, and the search usually ends at one of the last.
+    for (long count = MIN_SEARCHED_HEADER_COUNT; ; count *= MIN_SEARCHED_HEADER_COUNT) {
+      int firstIndex = (int) Math.max(0, headers.size() - count);
+      for (Version version : listStructuralVersions(fact, firstIndex).reversed()) {
+        if (version.writer.timestamp() > base && condition.test(version)) {
+          return version;
+        }
+      }
+      if (firstIndex == 0 || headers.get(firstIndex).writer().timestamp() <= base) {
+        return null;
       }
     }
-    return null;
+  }
+
+  private static NodeId getSubject(Fact fact) {
+    return Objects.requireNonNullElse(fact.child(), fact.node());
   }
 
   /** Returns whether {@code fact} now has another value than at {@code base}. */
@@ -71,8 +83,7 @@ final class FactHistory {
 
   /** Returns the value of a fact that is not a field. */
   Value getPositionAt(Fact fact, long timestamp) {
-    for (Header state :
-        listStates(Objects.requireNonNullElse(fact.child(), fact.node())).reversed()) {
+    for (Header state : listStates(getSubject(fact), 0).reversed()) {
       if (state.writer().timestamp() <= timestamp) {
         return getValue(fact, state);
       }
@@ -87,7 +98,7 @@ final class FactHistory {
   /** Returns whether {@code child} was under {@code parent} directly before an operation. */
   boolean wasChild(NodeId child, NodeId parent, Writer operation) {
     Header last = null;
-    for (Header state : listStates(child)) {
+    for (Header state : listStates(child, 0)) {
       last = operation.isAfter(state.writer()) ? state : last;
     }
     return last != null && !last.isTombstone() && last.parent().equals(parent);
@@ -119,20 +130,28 @@ final class FactHistory {
   }
 
   /** Returns the node's headers, with a tombstone for each end by the delete of an ancestor. */
-  private List<Header> listStates(NodeId node) {
+  private List<Header> listStates(NodeId node, int firstIndex) {
     List<Header> headers = tree.getHistory(node).headers();
-    List<Header> states = new ArrayList<>(headers.size() + 1);
-    for (int i = 0; i < headers.size(); i++) {
-      Header header = headers.get(i);
-      states.add(header);
-      boolean isLastOfInterval = i + 1 == headers.size() || headers.get(i + 1).isCreation();
-      Header end =
-          isLastOfInterval && !header.isTombstone() ? tree.findEndOfInterval(node, header) : null;
+    List<Header> states = new ArrayList<>(headers.size() - firstIndex + 1);
+    for (int i = firstIndex; i < headers.size(); i++) {
+      states.add(headers.get(i));
+      Header end = findImplicitEnd(node, headers, i);
       if (end != null) {
-        states.add(header.toTombstone(end.writer(), end.getEndedRoot(), end.mergedInto()));
+        states.add(end);
       }
     }
     return states;
+  }
+
+  /** Returns the tombstone for the delete of an ancestor that follows a header, or null. */
+  private @Nullable Header findImplicitEnd(NodeId node, List<Header> headers, int index) {
+    Header header = headers.get(index);
+    boolean isLastOfInterval = index + 1 == headers.size() || headers.get(index + 1).isCreation();
+    Header end =
+        isLastOfInterval && !header.isTombstone() ? tree.findEndOfInterval(node, header) : null;
+    return end == null
+        ? null
+        : header.toTombstone(end.writer(), end.getEndedRoot(), end.mergedInto());
   }
 
   private static Value getValue(Fact fact, Header state) {
@@ -146,12 +165,12 @@ final class FactHistory {
     };
   }
 
-  /** Returns the versions oldest first. */
-  private List<Version> listStructuralVersions(Fact fact) {
-    NodeId node = Objects.requireNonNullElse(fact.child(), fact.node());
+  /** Returns oldest first the versions after the header at {@code firstIndex}, or all for 0. */
+  private List<Version> listStructuralVersions(Fact fact, int firstIndex) {
+    NodeId node = getSubject(fact);
     List<Version> versions = new ArrayList<>(2);
     Value previous = Values.ABSENT;
-    for (Header state : listStates(node)) {
+    for (Header state : listStates(node, firstIndex)) {
       Value before = previous;
       Value after = getValue(fact, state);
       if (!before.equals(after) || writesWithoutChange(fact, state)) {
@@ -169,6 +188,10 @@ final class FactHistory {
       }
       versions.sort(Comparator.comparing(Version::writer, Writer.ORDER));
     }
+    if (firstIndex > 0) {
+      Writer first = tree.getHistory(node).headers().get(firstIndex).writer();
+      versions.removeIf(version -> !version.writer.isAfter(first));
+    }
     return versions;
   }
 
@@ -185,14 +208,13 @@ final class FactHistory {
     if (tree.getHistory(cell.node()).isEmpty()) {
       return null;
     }
-    List<Header> ends = listStates(cell.node()).stream().filter(Header::isTombstone).toList();
     FieldVersion newer = null;
     for (int age = 0; ; age++) {
       FieldVersion stored = newer == null ? tree.findVersion(cell, 0) : findOlder(cell, newer, age);
       if (stored == null) {
         return null;
       }
-      Header end = findEndBetween(ends, stored, newer);
+      Header end = findEndBetween(cell.node(), stored, newer);
       if (end != null && end.writer().timestamp() > base && !Values.isAbsent(stored.value())) {
         Version removal =
             new Version(end.writer(), end.getEndedRoot(), stored::value, Values.ABSENT, false);
@@ -207,7 +229,7 @@ final class FactHistory {
       Supplier<Value> before =
           () -> {
             FieldVersion older = findOlder(cell, stored, olderAge);
-            return older == null || findEndBetween(ends, older, stored) != null
+            return older == null || findEndBetween(cell.node(), older, stored) != null
                 ? Values.ABSENT
                 : older.value();
           };
@@ -232,10 +254,17 @@ final class FactHistory {
     return tree.findVersion(cell, age);
   }
 
-  private static @Nullable Header findEndBetween(
-      List<Header> ends, FieldVersion older, @Nullable FieldVersion newer) {
-    for (Header end : ends) {
-      if (end.writer().isAfter(older.writer())) {
+  private @Nullable Header findEndBetween(
+      NodeId node, FieldVersion older, @Nullable FieldVersion newer) {
+    List<Header> headers = tree.getHistory(node).headers();
+    int index = headers.size() - 1;
+    while (index > 0 && headers.get(index).writer().isAfter(older.writer())) {
+      index--;
+    }
+    for (; index < headers.size(); index++) {
+      Header header = headers.get(index);
+      Header end = header.isTombstone() ? header : findImplicitEnd(node, headers, index);
+      if (end != null && end.writer().isAfter(older.writer())) {
         return newer == null || newer.writer().isAfter(end.writer()) ? end : null;
       }
     }

@@ -37,7 +37,8 @@ record PositionGuards(
     NodeId node = insertion.node();
     NodeId parent = forwardParent(insertion.parent(), insertion.name());
     InsertedFields fields = insertion.fields();
-    if (fields.hasLiveReference() || (fields.hasPinnedReference() && resolver.canPinTargetBeMissing())) {
+    if (fields.hasLiveReference()
+        || (fields.hasPinnedReference() && resolver.canPinTargetBeMissing())) {
       fields = resolveReferences(fields);
     }
     checkDepth(parent);

@@ -148,4 +148,15 @@ public interface TreeFacts extends Ancestry {
 
   /** A version at or below this timestamp can lack the one before it. */
   long getHorizon();
+
+  /**
+   * If the history of {@code node} needs another round, asks for it and goes on as if it were
+   * empty. The evaluation is then discarded, but learns what the later operations need.
+   */
+  default void assumeAbsent(NodeId node) {}
+
+  /** As {@link #getSlot} for taking the name, with an assumption as in {@link #assumeAbsent}. */
+  default Slot getSlotOrAssumeUnused(NodeId parent, String name) {
+    return getSlot(parent, name, /* isTaking= */ true);
+  }
 }

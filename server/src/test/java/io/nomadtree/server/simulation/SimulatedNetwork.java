@@ -37,11 +37,17 @@ public final class SimulatedNetwork {
   private final Map<Link, Integer> maxBytesByLink = new HashMap<>();
   private final Map<Connection, Long> lastArrivalMicros = new HashMap<>();
   private final Map<Channel, Long> messageCounts = new HashMap<>();
+  private long minLatencyMicros;
   private Conditions conditions = Conditions.HEALTHY;
   private BiPredicate<Channel, ByteString> isDropped = (_, _) -> false;
 
   SimulatedNetwork(Simulation simulation) {
     this.simulation = simulation;
+  }
+
+  /** Adds {@code millis} to each message, as between regions. */
+  public void setMinLatencyMillis(long millis) {
+    minLatencyMicros = 1000 * millis;
   }
 
   public void setConditions(Conditions conditions) {
@@ -142,7 +148,8 @@ public final class SimulatedNetwork {
 
   private long drawOrderedDelayMicros(Connection connection) {
     long nowMicros = simulation.getNowMicros();
-    long latencyMicros = simulation.getRandom().nextLong(conditions.maxLatencyMillis * 1000L);
+    long latencyMicros =
+        minLatencyMicros + simulation.getRandom().nextLong(conditions.maxLatencyMillis * 1000L);
     return lastArrivalMicros.merge(connection, nowMicros + latencyMicros, Math::max) - nowMicros;
   }
 

@@ -10,12 +10,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Transactions in which each mergeWithChildren copies the copies of the one before. */
 class ChainedMergeScriptTest extends ScriptedTestBase {
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void allocationGrowsLinearlyWithTheChain() {
     long shortChainBytes = measureAllocatedBytes(50);
 

@@ -9,12 +9,10 @@ import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An outbox in which each transaction deletes the same node and ensures it again. */
 class RepeatedReopeningScriptTest extends ScriptedTestBase {
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void allocationGrowsLinearlyWithTheOutbox() {
     long shortOutboxBytes = measureAllocatedBytes(200);
 

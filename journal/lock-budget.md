@@ -1,0 +1,38 @@
+# A budget for the locks of an attempt
+
+## Problem
+
+An attempt held all locks of its chunk through all of its rounds. In a model's stress test, 2,000 chained merges kept a warehouse and the feed waiting for 109 s,
+and 6,000 pairs of a delete and an ensure for 14 s. Both also took quadratic time.
+
+## The budget
+
+| Option | Result |
+|---|---|
+| A timeout in milliseconds | A slow link or a busy machine would end ordinary attempts, and the simulation has no CPU time. The budget counts the guards' reads and the rounds instead |
+| Evaluate without locks, and commit if the facts are unchanged | The effects contain their timestamps, and reads have passed those by then. One evaluation under the locks remains in any design |
+| Learn the facts without any lock | Headers from different rounds can form a cycle, on which a guard would loop. Not built |
+| **Learn them under shared partition locks** | Chosen. Headers are stable, and the participant needs no change. Moves and deletes by others in those partitions still wait |
+
+A chunk that exceeds the budget is cut before its expensive transaction, so the orders around it release their locks. Only a single transaction is rehearsed.
+One that fits in two rounds, such as a repricing of 100,000 entries, is never restarted, because a restart costs two evaluations too.
+
+## Chained merges
+
+The IDs of a merge's copies depend on the merge before, so each merge took its own rounds, and each round evaluated everything again. An earlier patch predicted the copies in a class of its own.
+Now every merge after the first *assumes* that its copies meet no namesake and have no history, asks for those facts, and goes on with the real code. A limit that is passed on assumed facts does not count.
+If the assumption is wrong for every merge, the rounds remain, but in a rehearsal. `ChainedMergeScriptTest` now passes.
+
+## Repeated reopening
+
+The first guess was the guard of the delete alone. There were five scans or copies of the node's whole history for each operation:
+
+| Place | Change |
+|---|---|
+| `FactHistory` listed all versions to find a recent one | It searches the last 4, 16, 64 ... headers |
+| `OverlayIndex` indexed all headers again | Only the new ones |
+| `NodeHistory.append` copied the list three times | A long list shares its array |
+| `findCreationAfter` scanned from the start | From the end |
+| `Rows.applyHeader` copied the cached block | A block past its size limit leaves the cache |
+
+After the first two, the evaluation was 5% of the test's allocation, and the cached block 20%. Each chunk still reads the whole stored history once.

@@ -1,0 +1,58 @@
+package io.nomadtree.simulator.deterministic;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.nomadtree.client.store.DeviceState;
+import io.nomadtree.client.store.MemoryStore;
+import io.nomadtree.core.NodeId;
+import io.nomadtree.protocol.TransactionId;
+import io.nomadtree.server.auth.Principal;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** The round trips of a sync under rules, with 80 ms of virtual time between any two nodes. */
+class RoundTripScriptTest extends ScriptedTestBase {
+  private static final int ROUND_TRIP_MILLIS = 80;
+
+  @Test
+  void usualSyncTakesFiveRoundTrips() {
+    NodeId account = insertOnShard(2, insertOnShard(2, west));
+    NodeId product = insertOnShard(3, insertOnShard(3, west));
+    TransactionId setup = commit(office, tx -> tx.set(product, "stock", 1000));
+    RuleOperator.installRules(
+        simulation,
+        cluster,
+        1,
+        office.getDevice().findVerdict(setup),
+        "{'path':'/east','exceptRoles':'admin','sealed':true}");
+    MemoryStore store = new MemoryStore();
+    store.writeEntries(
+        DeviceState.newBuilder().setHomeKey(account.placementKey()).build(), List.of());
+    rep =
+        fleet.addDevice(
+            new Principal("west-rep", false, List.of(), List.of("/west"), List.of()), store);
+    rep.getDevice().subscribe("/west");
+    rep.pinToNode(2);
+    sync(rep);
+    simulation.runFor(100_000);
+    simulation.getNetwork().setMinLatencyMillis(ROUND_TRIP_MILLIS / 2);
+
+    List<Long> durations = new ArrayList<>();
+    while (durations.size() < 31) {
+      queue(
+          tx -> {
+            tx.insert(account, "", Map.of());
+            tx.add(product, "stock", -1);
+          });
+      long millis = 0;
+      for (rep.startSync(0); rep.isSyncing(); millis++) {
+        simulation.runFor(1);
+      }
+      durations.add(millis);
+    }
+
+    assertThat(durations.stream().sorted().toList().get(15) / ROUND_TRIP_MILLIS).isEqualTo(5);
+  }
+}
