@@ -104,7 +104,9 @@ public final class ReadGate {
               ShardEntry.newBuilder()
                   .setCounters(ShardCounters.newBuilder().setCeiling(requestedCeiling)));
     }
-    if (timestamp > leadership.getState().getCounters().getCeiling()) {
+    // A successor also starts above the last commit, which is usually the watermark of a sync.
+    ShardCounters counters = leadership.getState().getCounters();
+    if (timestamp > Math.max(counters.getCeiling(), counters.getClock())) {
       conditions.add(ceilingLogged);
     }
     long readNumber = readCount++;

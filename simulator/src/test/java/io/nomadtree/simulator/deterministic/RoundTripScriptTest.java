@@ -53,6 +53,7 @@ class RoundTripScriptTest extends ScriptedTestBase {
       durations.add(millis);
     }
 
-    assertThat(durations.stream().sorted().toList().get(15) / ROUND_TRIP_MILLIS).isEqualTo(5);
+    long medianMillis = durations.stream().sorted().toList().get(durations.size() / 2);
+    assertThat(medianMillis / ROUND_TRIP_MILLIS).as("of %s ms", durations).isEqualTo(5);
   }
 }
