@@ -10,3 +10,40 @@ administered and audited the whole tree alone. A simulated device held 225 KB, a
 1. Does one tree with 400,000 devices and 10 million accounts get through load, storm, audit and check, and how long does each take? One machine has neither
    the memory nor the cores beside the servers.
 2. How does one fleet's saturated rate grow from 3 to 12 and 24 servers, with and without regions, and which node saturates first? Nodes that share cores cannot show that.
+
+## The checker
+
+| Option | Judgment |
+|---|---|
+| Smaller objects in one heap | By estimate 60 KB for each device, so 24 GB, and still 17 minutes on one thread. It changes every class of the model |
+| Independent connected components | There is one: neighboring reps share territories, and all share prices, stock and key accounts |
+| Each part replays the skeleton, without other parts' orders | 10 million accounts in every part |
+| Partial digests, summed over the parts | Allows one read of the whole tree, but sends every observation to every part, and changes the checks of replicas and freshness |
+| Parts by file, with foreign commits applied unchecked (kept) | The guards, the cause search and the replica checks run unchanged. Only the choice of a part's nodes is new |
+
+A part must have every node that a guard can read. Instead of following each guard, `PartPlan` joins whatever a move, merge or live reference connects, and everything below
+a delete. A history that restructures its top levels therefore has one component, which costs memory and is still right. Histories with restores or retries need attempts
+from other files, and are checked whole.
+
+The first plan kept the simulator as it was. But each of its clerks and loaders worked all over the tree, and its audit read all of it, so their part would have been the
+whole model. Hence each device process now has a region. A recorded listing of `/territories` has the same problem, so the audit compares that listing with the workload instead.
+
+`PartitionedCheckerTest` records a run with three regions, and compares the results of both checks. It then forges verdicts and replicas. It has no forgery that needs a
+deleted `spread` node or a live reference, because the workload makes neither.
+
+**A false violation.** With imported archives, the server reported a deleted account's rows as unobserved, and the model, which lacks them, did not expect that. The checker
+was not loosened. The loader now puts one modeled node below the depth that devices carry.
+
+## The devices
+
+| Change | Effect | Runs |
+|---|---|---|
+| Buffer the reply, and apply it after the storm | 13.8 to 4.4 ms of device CPU in the storm, with TLS | One each, of 6,000 and 8,000 devices, on a busy machine. The second also has the next row |
+| ParallelGC in a closed loop | ZGC had taken 33% of a device process's CPU | One profile |
+| Compress the outbox and the small partitions while offline | The live heap of 2,000 devices fell from 498 to 150 MB, price list included | One heap histogram each |
+| Loaders and clerks clone the price list | Each had downloaded all 100,000 prices | Not measured |
+
+The review's harness captured requests with a patched SDK, and replayed them on copies of a data directory. That broke with each change of a stored format, and checked only
+that verdicts arrived. Buffering replies keeps the real SDK, its TLS sessions and the whole check, at the cost of preparing the fleet in each run: about 70 of its 120 s.
+
+A first version divided the nodes' CPU by the replies that the coordinator had seen. On a busy machine those lagged by 9%. It now divides by the nodes' own count of syncs.
