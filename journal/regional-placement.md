@@ -23,7 +23,7 @@ Weighing the planner's counts would have changed each of its rules, and their pr
 An exchange copies two shards where a move copies one. The requests are a mean over a day, because a storm is over before a shard has moved. That mean is in the controller's
 memory, so a new leader of the metadata group ignores load for an hour.
 
-In `WeightBalancerTest`, one of four copysets has 2.9 times the mean, and ends at or below 1.25. No cluster of processes has run an exchange.
+In `WeightBalancerTest`, one of four copysets has 2.9 times the mean, and ends at or below 1.25. `WeightBalanceScriptTest` runs an exchange on simulated nodes, beside commits.
 
 ## Imports
 

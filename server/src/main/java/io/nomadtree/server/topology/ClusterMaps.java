@@ -25,6 +25,8 @@ import java.util.stream.Stream;
 public final class ClusterMaps {
   public static final int METADATA_GROUP_ID = 0;
 
+  static final long DEFAULT_SPLIT_BYTES = 8L << 30;
+
   /** A node gets its leaderships this far apart, so that few shards have cold caches at once. */
   private static final int TRANSFER_INTERVAL_MILLIS = 500;
 
@@ -32,7 +34,7 @@ public final class ClusterMaps {
       ClusterSettings.newBuilder()
           .setBalances(true)
           .setReplaceAfterSeconds(600)
-          .setSplitBytes(8L << 30)
+          .setSplitBytes(DEFAULT_SPLIT_BYTES)
           .setSplitUploadsPerSecond(1000)
           .build();
 

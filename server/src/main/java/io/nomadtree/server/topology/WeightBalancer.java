@@ -30,8 +30,11 @@ final class WeightBalancer {
   /** A shorter mean would follow single jobs. */
   static final long MIN_REQUEST_HISTORY_TICKS = 3600 * Topology.TICKS_PER_SECOND;
 
-  /** A weight is relative to the mean node, or to these amounts if that has less. */
-  static final double MIN_NODE_BYTES = 1 << 30;
+  /**
+   * A weight is relative to the mean node. A mean counts as at least this share of the size at
+   * which a shard splits, and as at least this rate, so that nothing moves in a small cluster.
+   */
+  private static final double MIN_NODE_SHARE_OF_SPLIT_BYTES = 1.0 / 8;
 
   private static final double MIN_NODE_REQUESTS_PER_SECOND = 10;
   private static final double MAX_BALANCED_WEIGHT = 1.2;
@@ -115,8 +118,12 @@ final class WeightBalancer {
   }
 
   private void exchangeShards(ClusterMap.Builder map, List<Integer> nodeIds, long tick) {
+    long splitBytes = map.getSettings().getSplitBytes();
+    double minNodeBytes =
+        MIN_NODE_SHARE_OF_SPLIT_BYTES
+            * (splitBytes > 0 ? splitBytes : ClusterMaps.DEFAULT_SPLIT_BYTES);
     Weights bytes =
-        new Weights(map, nodeIds.size(), id -> bytesByShardId.getOrDefault(id, 0L), MIN_NODE_BYTES);
+        new Weights(map, nodeIds.size(), id -> bytesByShardId.getOrDefault(id, 0L), minNodeBytes);
     Weights requests =
         new Weights(
             map,
