@@ -7,8 +7,18 @@ public final class Hex {
   private Hex() {}
 
   public static String formatLong(long value) {
-    String digits = Long.toHexString(value);
-    return "0000000000000000".substring(digits.length()) + digits;
+    char[] digits = new char[2 * Long.BYTES];
+    writeDigits(value, digits, 0, digits.length);
+    return new String(digits);
+  }
+
+  /** Fills the range of {@code digits} with the lowest digits of {@code value}. */
+  static void writeDigits(long value, char[] digits, int beginIndex, int endIndex) {
+    long remainder = value;
+    for (int index = endIndex - 1; index >= beginIndex; index--) {
+      digits[index] = "0123456789abcdef".charAt((int) remainder & 0xf);
+      remainder >>>= 4;
+    }
   }
 
   static long parseLong(String text, int beginIndex, int endIndex) {

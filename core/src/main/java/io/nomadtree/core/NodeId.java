@@ -134,8 +134,10 @@ public record NodeId(long placementKey, long group, int ordinal) implements Comp
 
   @Override
   public String toString() {
-    return Hex.formatLong(placementKey)
-        + Hex.formatLong(group)
-        + Hex.formatLong(ordinal).substring(8);
+    char[] digits = new char[2 * BYTE_COUNT];
+    Hex.writeDigits(placementKey, digits, 0, 16);
+    Hex.writeDigits(group, digits, 16, 32);
+    Hex.writeDigits(ordinal, digits, 32, 40);
+    return new String(digits);
   }
 }

@@ -5,10 +5,7 @@ import com.google.protobuf.ByteString;
 import io.nomadtree.server.json.Json;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.io.OutputStreamWriter;
 import java.io.UncheckedIOException;
-import java.io.Writer;
-import java.nio.charset.StandardCharsets;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -29,9 +26,8 @@ final class JsonReplyStream extends OutputStream {
   /** Completes when the socket has taken the whole reply. */
   CompletableFuture<Void> writeReply(JsonNode reply) {
     try {
-      Writer text = new OutputStreamWriter(this, StandardCharsets.UTF_8);
-      Json.write(reply, text);
-      text.append('\n').flush();
+      Json.write(reply, this);
+      write('\n');
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

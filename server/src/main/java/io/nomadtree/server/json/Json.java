@@ -9,17 +9,21 @@ import com.fasterxml.jackson.core.StreamWriteFeature;
 import com.fasterxml.jackson.core.json.JsonWriteFeature;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.JsonSerializable;
 import com.fasterxml.jackson.databind.ObjectReader;
 import com.fasterxml.jackson.databind.ObjectWriter;
+import com.fasterxml.jackson.databind.SerializerProvider;
 import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.fasterxml.jackson.databind.jsontype.TypeSerializer;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.POJONode;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.io.Writer;
-import java.util.Iterator;
 
 /** Strict JSON in which every number is an exact decimal that keeps its scale. */
 public final class Json {
@@ -29,6 +33,7 @@ public final class Json {
           .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
           .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
           .enable(StreamWriteFeature.WRITE_BIGDECIMAL_AS_PLAIN)
+          .enable(JsonWriteFeature.COMBINE_UNICODE_SURROGATES_IN_UTF8)
           .disable(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES)
           .build();
 
@@ -43,14 +48,44 @@ public final class Json {
     return format(MAPPER.writer(), value);
   }
 
-  /** Writes {@code value} on one line, and leaves {@code output} open. */
-  public static void write(JsonNode value, Writer output) throws IOException {
+  /** Writes one JSON value. */
+  public interface ValueWriter {
+    void writeValue(JsonGenerator json) throws IOException;
+  }
+
+  /** Writes {@code value} on one line in UTF-8, and leaves {@code output} open. */
+  public static void write(JsonNode value, OutputStream output) throws IOException {
     MAPPER.writer().without(JsonGenerator.Feature.AUTO_CLOSE_TARGET).writeValue(output, value);
   }
 
-  /** Returns an array whose items are produced while it is written, which can happen only once. */
-  public static JsonNode createLazyArray(Iterator<? extends JsonNode> items) {
-    return new POJONode(items);
+  /** Returns a value that {@code writer} produces each time that {@link #write} reaches it. */
+  public static JsonNode createLazyValue(ValueWriter writer) {
+    return new POJONode(
+        new JsonSerializable.Base() {
+          @Override
+          public void serialize(JsonGenerator json, SerializerProvider provider)
+              throws IOException {
+            writer.writeValue(json);
+          }
+
+          @Override
+          public void serializeWithType(
+              JsonGenerator json, SerializerProvider provider, TypeSerializer type)
+              throws IOException {
+            writer.writeValue(json);
+          }
+        });
+  }
+
+  /** Returns the object that {@code writer} writes. */
+  public static ObjectNode buildObject(ValueWriter writer) {
+    ByteArrayOutputStream text = new ByteArrayOutputStream();
+    try {
+      write(createLazyValue(writer), text);
+      return (ObjectNode) parse(text.toByteArray());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /** As {@link #format(JsonNode)}, but the result is the same in every locale's encoding. */

@@ -3,34 +3,25 @@ package io.nomadtree.server.json;
 import static io.nomadtree.server.json.ValueJson.formatNode;
 import static io.nomadtree.server.json.ValueJson.formatOptional;
 import static io.nomadtree.server.json.ValueJson.formatTimestamp;
-import static io.nomadtree.server.json.ValueJson.formatValue;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.nomadtree.core.Claims;
-import io.nomadtree.core.NodeId;
 import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.core.Operations;
 import io.nomadtree.core.TransactionIds;
 import io.nomadtree.core.codec.TransactionFormat;
-import io.nomadtree.protocol.Add;
 import io.nomadtree.protocol.CommittedOperation;
-import io.nomadtree.protocol.Expect;
 import io.nomadtree.protocol.GuardFailure;
-import io.nomadtree.protocol.Insert;
 import io.nomadtree.protocol.Metadata;
 import io.nomadtree.protocol.Operation;
 import io.nomadtree.protocol.OperationKind;
 import io.nomadtree.protocol.Redirect;
-import io.nomadtree.protocol.SetField;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.TransactionRecord;
-import io.nomadtree.protocol.Value;
 import io.nomadtree.protocol.Verdict;
 import io.nomadtree.protocol.VerdictStatus;
-import java.math.BigDecimal;
-import java.util.List;
+import java.util.EnumSet;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
@@ -174,130 +165,20 @@ public final class TransactionJson {
   public static ObjectNode formatOperation(Transaction transaction, int index) {
     Operation operation = transaction.getOperations(index);
     String defect = findDefect(transaction, index);
-    return defect != null
-        ? createOperation(operation).put("malformed", defect)
-        : formatOperation(
-            operation, Operations.findCreatedNode(transaction.getId(), index, operation));
-  }
-
-  /** {@code operation} is well-formed, and yields {@code createdNode}. */
-  public static ObjectNode formatOperation(Operation operation, @Nullable NodeId createdNode) {
-    ObjectNode json = createOperation(operation);
-    addArguments(json, operation);
-    return createdNode == null ? json : json.put("id", createdNode.toString());
-  }
-
-  /** Adds the timestamps of the pinned references that {@code operation} writes to its JSON. */
-  public static void addPinnedTimestamps(ObjectNode json, Operation operation) {
-    switch (operation.getKindCase()) {
-      case INSERT ->
-          operation
-              .getInsert()
-              .getFieldsList()
-              .forEach(
-                  field ->
-                      addPinnedTimestamp(
-                          json.path("fields").path(field.getName()), field.getValue()));
-      case SET -> addPinnedTimestamp(json.path("value"), operation.getSet().getValue());
-      case REPOINT -> addPinnedTimestamp(json, operation.getRepoint().getValue());
-      default -> {}
+    if (defect != null) {
+      return Json.createObject()
+          .put("op", formatKind(OperationKind.forNumber(operation.getKindCase().getNumber())))
+          .put("malformed", defect);
     }
-  }
-
-  private static void addPinnedTimestamp(JsonNode json, Value value) {
-    if (value.getReference().getPinned() && json instanceof ObjectNode reference) {
-      reference.put("pinnedTimestamp", formatTimestamp(value.getReference().getPinnedTimestamp()));
-    }
-  }
-
-  private static ObjectNode createOperation(Operation operation) {
-    return Json.createObject()
-        .put("op", formatKind(OperationKind.forNumber(operation.getKindCase().getNumber())));
-  }
-
-  private static void addArguments(ObjectNode json, Operation operation) {
-    switch (operation.getKindCase()) {
-      case INSERT -> addInsert(json, operation.getInsert());
-      case ENSURE ->
-          json.put("parent", formatNode(operation.getEnsure().getParent()))
-              .put("name", operation.getEnsure().getName());
-      case SET -> addSetField(json, operation.getSet());
-      case MAX -> addSetField(json, operation.getMax());
-      case MIN -> addSetField(json, operation.getMin());
-      case REPOINT ->
-          json.put("node", formatNode(operation.getRepoint().getNode()))
-              .put("field", operation.getRepoint().getField())
-              .put("target", formatNode(operation.getRepoint().getValue().getReference().getNode()))
-              .put("pinned", operation.getRepoint().getValue().getReference().getPinned());
-      case MOVE ->
-          json.put("node", formatNode(operation.getMove().getNode()))
-              .put("parent", formatNode(operation.getMove().getParent()));
-      case RENAME ->
-          json.put("node", formatNode(operation.getRename().getNode()))
-              .put("name", formatOptional(operation.getRename().getName()));
-      case ADD -> addAddition(json, operation.getAdd());
-      case DELETE -> json.put("node", formatNode(operation.getDelete().getNode()));
-      case EXPECT -> addExpect(json, operation.getExpect());
-      case EXPECT_CHILDREN -> json.put("node", formatNode(operation.getExpectChildren().getNode()));
-      case MERGE -> {
-        json.put("node", formatNode(operation.getMerge().getNode()))
-            .put("into", formatNode(operation.getMerge().getInto()));
-        if (operation.getMerge().getWithChildren()) {
-          json.put("withChildren", true);
-        }
-      }
-      case RESOLVE ->
-          json.put("transaction", TransactionIds.format(operation.getResolve().getTransaction()))
-              .put("dismissed", operation.getResolve().getDismissed());
-      case KIND_NOT_SET -> {}
-    }
-  }
-
-  private static void addInsert(ObjectNode json, Insert insert) {
-    json.put("parent", formatNode(insert.getParent()))
-        .put("name", formatOptional(insert.getName()));
-    ObjectNode fields = json.putObject("fields");
-    insert
-        .getFieldsList()
-        .forEach(field -> fields.set(field.getName(), formatValue(field.getValue())));
-  }
-
-  private static void addAddition(ObjectNode json, Add add) {
-    json.put("node", formatNode(add.getNode()))
-        .put("field", add.getField())
-        .put("delta", new BigDecimal(add.getDelta()));
-    if (!add.getMin().isEmpty()) {
-      json.put("min", new BigDecimal(add.getMin()));
-    }
-    if (!add.getMax().isEmpty()) {
-      json.put("max", new BigDecimal(add.getMax()));
-    }
-    addOtherwise(json, add.getOtherwiseList());
-  }
-
-  private static void addExpect(ObjectNode json, Expect expect) {
-    json.put("node", formatNode(expect.getNode())).put("field", expect.getField());
-    if (expect.hasEquals()) {
-      json.set("equals", formatValue(expect.getEquals()));
-    }
-    if (expect.hasMin()) {
-      json.set("min", formatValue(expect.getMin()));
-    }
-    if (expect.hasMax()) {
-      json.set("max", formatValue(expect.getMax()));
-    }
-    addOtherwise(json, expect.getOtherwiseList());
-  }
-
-  private static void addOtherwise(ObjectNode json, List<SetField> otherwise) {
-    for (SetField set : otherwise) {
-      addSetField(json.withArrayProperty("otherwise").addObject().put("op", "set"), set);
-    }
-  }
-
-  private static void addSetField(ObjectNode json, SetField set) {
-    json.put("node", formatNode(set.getNode()))
-        .put("field", set.getField())
-        .set("value", formatValue(set.getValue()));
+    return Json.buildObject(
+        json -> {
+          json.writeStartObject();
+          new OperationWriter(json)
+              .writeMembers(
+                  operation,
+                  Operations.findCreatedNode(transaction.getId(), index, operation),
+                  EnumSet.complementOf(EnumSet.of(OperationWriter.Detail.PINNED_TIMESTAMPS)));
+          json.writeEndObject();
+        });
   }
 }

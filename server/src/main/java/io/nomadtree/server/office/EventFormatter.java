@@ -3,10 +3,7 @@ package io.nomadtree.server.office;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.fasterxml.jackson.databind.node.POJONode;
-import com.fasterxml.jackson.databind.util.RawValue;
 import io.nomadtree.core.NodeId;
-import io.nomadtree.core.Operations;
 import io.nomadtree.core.Resolutions;
 import io.nomadtree.core.Timestamps;
 import io.nomadtree.core.TransactionIds;
@@ -26,15 +23,10 @@ import io.nomadtree.server.office.EffectLister.Effect;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.StringJoiner;
 import java.util.function.BiConsumer;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Formats decided transactions as the events of docs/office/back-office.md. Unless {@code subtree}
@@ -51,13 +43,6 @@ record EventFormatter(ClusterAccess cluster, List<String> subtree, boolean expan
   private static final int MAX_PAGE_EXPANDED_EFFECTS = 100_000;
 
   /**
-   * The operations of one event.
-   *
-   * @param array their text, or else a lazy array if {@code charCount} is past the page's limit
-   */
-  private record OperationList(JsonNode array, long charCount, BitSet visibleIndexes) {}
-
-  /**
    * Passes each record that concerns the subtree, with its event, to {@code consumer}, until the
    * page is full. Returns how many records it has covered.
    */
@@ -71,14 +56,13 @@ record EventFormatter(ClusterAccess cluster, List<String> subtree, boolean expan
     int index = 0;
     for (; index < effects.size() && charCount < MAX_PAGE_CHARS; index++) {
       TransactionRecord record = records.get(index);
-      OperationList operations =
-          formatOperations(record, effects.get(index), positions, MAX_PAGE_CHARS - charCount);
-      charCount += operations.charCount;
-      cluster.reserveReplyMemory(encodedBytes, Math.min(charCount, MAX_PAGE_CHARS));
+      var operations = new EventOperations(record, effects.get(index), positions, subtree);
+      EventOperations.Summary summary = operations.summarize();
+      charCount += summary.charCount();
       if (subtree.isEmpty()
-          || !operations.visibleIndexes.isEmpty()
+          || !summary.visibleIndexes().isEmpty()
           || resolvesVisibleTransaction(record)) {
-        consumer.accept(record, formatEvent(record, operations, positions));
+        consumer.accept(record, formatEvent(operations, summary.visibleIndexes()));
       }
     }
     return index;
@@ -129,16 +113,18 @@ record EventFormatter(ClusterAccess cluster, List<String> subtree, boolean expan
       Verdict verdict = record.getVerdict();
       timestamp = Math.max(timestamp, verdict.getTimestamp());
       for (Effect effect : effects.get(i)) {
-        OperationFormatter.addNodes(transaction.getId(), effect.operation(), nodes);
-        Stream.of(effect.findRestructuredNode(), effect.affectedTop())
-            .filter(Objects::nonNull)
-            .forEach(nodes::add);
+        OperationLocator.addNodes(transaction.getId(), effect.operation(), nodes);
+        for (NodeId node : new NodeId[] {effect.findRestructuredNode(), effect.affectedTop()}) {
+          if (node != null) {
+            nodes.add(node);
+          }
+        }
       }
       for (int index = 0;
           !isCommitted(record) && index < transaction.getOperationsCount();
           index++) {
         if (isWellFormed(record, index)) {
-          OperationFormatter.addNodes(transaction.getId(), transaction.getOperations(index), nodes);
+          OperationLocator.addNodes(transaction.getId(), transaction.getOperations(index), nodes);
         }
       }
       verdict.getRedirectsList().forEach(redirect -> nodes.add(NodeId.of(redirect.getTo())));
@@ -147,76 +133,6 @@ record EventFormatter(ClusterAccess cluster, List<String> subtree, boolean expan
       }
     }
     return cluster.loadPositions(nodes, timestamp);
-  }
-
-  /** Paths can make the text of one transaction a thousand times as large as the transaction. */
-  private OperationList formatOperations(
-      TransactionRecord record, List<Effect> effects, NodePositions positions, long maxCharCount) {
-    StringJoiner text = new StringJoiner(",", "[", "]");
-    BitSet visibleIndexes = new BitSet();
-    Iterator<ObjectNode> operations = iterateOperations(record, effects, positions);
-    while (operations.hasNext() && (text.length() <= maxCharCount || !subtree.isEmpty())) {
-      ObjectNode operation = operations.next();
-      visibleIndexes.set(operation.get("operationIndex").intValue());
-      if (text.length() <= maxCharCount) {
-        text.add(Json.format(operation));
-      }
-    }
-    return new OperationList(
-        text.length() <= maxCharCount
-            ? new POJONode(new RawValue(text.toString()))
-            : Json.createLazyArray(iterateOperations(record, effects, positions)),
-        text.length(),
-        visibleIndexes);
-  }
-
-  /** Returns the effects of a commit, or else the operations as they were uploaded. */
-  private Iterator<ObjectNode> iterateOperations(
-      TransactionRecord record, List<Effect> effects, NodePositions positions) {
-    Transaction transaction = record.getTransaction();
-    OperationFormatter formatter =
-        new OperationFormatter(positions, record.getVerdict().getTimestamp() - 1, subtree);
-    if (!isCommitted(record)) {
-      return IntStream.range(0, transaction.getOperationsCount())
-          .mapToObj(index -> formatFailedOperation(record, index, formatter))
-          .filter(Objects::nonNull)
-          .iterator();
-    }
-    return effects.stream()
-        .map(effect -> formatEffect(effect, formatter))
-        .filter(Objects::nonNull)
-        .iterator();
-  }
-
-  private @Nullable ObjectNode formatFailedOperation(
-      TransactionRecord record, int index, OperationFormatter formatter) {
-    Transaction transaction = record.getTransaction();
-    Operation operation = transaction.getOperations(index);
-    if (isWellFormed(record, index)) {
-      NodeId createdNode = Operations.findCreatedNode(transaction.getId(), index, operation);
-      return formatter.formatFailedOperation(index, operation, createdNode);
-    }
-    return subtree.isEmpty()
-        ? TransactionJson.formatOperation(transaction, index)
-            .put("operationIndex", index)
-            .putNull("path")
-        : null;
-  }
-
-  private static @Nullable ObjectNode formatEffect(Effect effect, OperationFormatter formatter) {
-    NodeId top = effect.affectedTop();
-    if (top != null) {
-      return formatter.formatAncestorOperation(effect.index(), effect.operation(), top);
-    }
-    ObjectNode json =
-        formatter.formatOperation(effect.index(), effect.operation(), effect.createdNode());
-    if (json == null) {
-      return null;
-    }
-    TransactionJson.addPinnedTimestamps(json, effect.operation());
-    return effect.isFallback()
-        ? json.put("fallback", true)
-        : json.remove(List.of("min", "max", "otherwise"));
   }
 
   /** A dismissal touches no node, so it belongs to the subtrees of what it dismisses. */
@@ -228,19 +144,24 @@ record EventFormatter(ClusterAccess cluster, List<String> subtree, boolean expan
             .map(stored -> TransactionFinder.createRecord(stored).build())
             .anyMatch(
                 failed ->
-                    iterateOperations(
-                            failed, List.of(), loadPositions(List.of(failed), List.of(List.of())))
-                        .hasNext());
+                    !new EventOperations(
+                            failed,
+                            List.of(),
+                            loadPositions(List.of(failed), List.of(List.of())),
+                            subtree)
+                        .summarize()
+                        .visibleIndexes()
+                        .isEmpty());
   }
 
-  private ObjectNode formatEvent(
-      TransactionRecord record, OperationList operations, NodePositions positions) {
+  private ObjectNode formatEvent(EventOperations operations, BitSet visibleIndexes) {
+    TransactionRecord record = operations.record();
     Verdict verdict = record.getVerdict();
     ObjectNode verdictJson =
         TransactionJson.formatVerdict(
             subtree.isEmpty()
                 ? verdict
-                : redactVerdict(verdict, operations.visibleIndexes, positions));
+                : redactVerdict(verdict, visibleIndexes, operations.positions()));
     ObjectNode event =
         Json.createObject()
             .put("transaction", TransactionIds.format(verdict.getTransaction()))
@@ -256,8 +177,9 @@ record EventFormatter(ClusterAccess cluster, List<String> subtree, boolean expan
             .put("uploader", record.getAuthor());
     event.set("metadata", TransactionJson.formatMetadata(record.getTransaction().getMetadata()));
     event.set("verdict", verdictJson);
-    event.set("effects", isCommitted(record) ? operations.array : event.arrayNode());
-    event.set("operations", isCommitted(record) ? event.arrayNode() : operations.array);
+    JsonNode array = Json.createLazyValue(operations::writeArray);
+    event.set("effects", isCommitted(record) ? array : event.arrayNode());
+    event.set("operations", isCommitted(record) ? event.arrayNode() : array);
     ArrayNode resolves = event.putArray("resolves");
     for (Resolve resolve : isCommitted(record) ? listResolves(record) : List.<Resolve>of()) {
       resolves

@@ -22,6 +22,7 @@ import io.nomadtree.server.commit.FailureReasons;
 import io.nomadtree.server.inspection.NodePositions;
 import io.nomadtree.server.json.Arguments;
 import io.nomadtree.server.json.Json;
+import io.nomadtree.server.json.OperationWriter;
 import io.nomadtree.server.json.TransactionJson;
 import io.nomadtree.server.json.ValueJson;
 import io.nomadtree.server.proto.StoredTransaction;
@@ -208,10 +209,15 @@ final class TransactionListing {
 
   private static ObjectNode formatConflict(
       Conflict conflict, NodePositions positions, long timestamp) {
-    return Objects.requireNonNull(
-        new OperationFormatter(positions, timestamp, List.of())
-            .formatOperation(
+    OperationLocator locator = new OperationLocator(positions, timestamp, List.of());
+    LocatedOperation located =
+        Objects.requireNonNull(
+            locator.locateOperation(
                 conflict.committed.getOperationIndex(), conflict.operation, conflict.createdNode));
+    return Json.buildObject(
+        json ->
+            located.write(
+                json, new OperationWriter(json), locator, LocatedOperation.Role.UPLOADED));
   }
 
   /** Loads operations of one transaction, which can be far larger than they are. */

@@ -1,29 +1,25 @@
 package io.nomadtree.server.office;
 
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.OperationNodes;
 import io.nomadtree.protocol.Operation;
 import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.server.inspection.NodePath;
 import io.nomadtree.server.inspection.NodePositions;
-import io.nomadtree.server.json.TransactionJson;
 import io.nomadtree.server.tree.Header;
+import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.SequencedMap;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Formats the operations of one transaction in order, each with the path that its node has directly
+ * Finds, for the operations of one transaction in order, the path that each one's node has directly
  * after it. It withholds whatever lies outside one subtree. Not thread-safe.
  */
-final class OperationFormatter {
+final class OperationLocator {
   /** A chain through partitions has no depth limit, and its paths would take quadratic space. */
   private static final int MAX_PATH_LENGTH = 1 << 16;
 
@@ -32,7 +28,7 @@ final class OperationFormatter {
 
   private record Position(NodeId parent, String name) {}
 
-  private record Location(NodePath path, int depth, long length, boolean isVisible) {}
+  private record Step(NodeId node, String name) {}
 
   private final NodePositions positions;
   private final long timestampBefore;
@@ -47,7 +43,7 @@ final class OperationFormatter {
   private long longPathCharCount;
 
   /** {@code positions} has the nodes of {@link #addNodes}, up to {@code timestampBefore}. */
-  OperationFormatter(NodePositions positions, long timestampBefore, List<String> subtree) {
+  OperationLocator(NodePositions positions, long timestampBefore, List<String> subtree) {
     this.positions = positions;
     this.timestampBefore = timestampBefore;
     this.subtree = subtree;
@@ -56,59 +52,55 @@ final class OperationFormatter {
 
   /** Adds the nodes whose positions {@code operation} of {@code transaction} needs. */
   static void addNodes(TransactionId transaction, Operation operation, Set<NodeId> nodes) {
-    Stream.of(OperationNodes.findSubject(operation), OperationNodes.findDestination(operation))
-        .filter(node -> node != null && node.group() != transaction.getNonce())
-        .forEach(nodes::add);
+    addNode(transaction, OperationNodes.findSubject(operation), nodes);
+    addNode(transaction, OperationNodes.findDestination(operation), nodes);
+  }
+
+  private static void addNode(TransactionId transaction, @Nullable NodeId node, Set<NodeId> nodes) {
+    if (node != null && node.group() != transaction.getNonce()) {
+      nodes.add(node);
+    }
   }
 
   /**
-   * As {@link #formatOperation}, for a transaction that failed. Its moves and renames never took
+   * As {@link #locateOperation}, for a transaction that failed. Its moves and renames never took
    * place, so they must not bring a node into the subtree.
    */
-  @Nullable ObjectNode formatFailedOperation(
+  @Nullable LocatedOperation locateFailedOperation(
       int index, Operation operation, @Nullable NodeId createdNode) {
     if (subtree.isEmpty() || !(operation.hasMove() || operation.hasRename())) {
-      return formatOperation(index, operation, createdNode);
+      return locateOperation(index, operation, createdNode);
     }
     NodeId node = getSubject(operation);
     boolean wasVisible = findVisibleLocation(node) != null;
-    ObjectNode json = formatOperation(index, operation, createdNode);
+    LocatedOperation located = locateOperation(index, operation, createdNode);
     newPositions.remove(node);
     clearLocations();
-    return wasVisible ? json : null;
+    return wasVisible ? located : null;
   }
 
   /** Returns null if the node is outside the subtree both before and after the operation. */
-  @Nullable ObjectNode formatOperation(
+  @Nullable LocatedOperation locateOperation(
       int index, Operation operation, @Nullable NodeId createdNode) {
-    ObjectNode json =
-        TransactionJson.formatOperation(operation, createdNode).put("operationIndex", index);
+    boolean isRestricted = !subtree.isEmpty();
     if (operation.hasResolve()) {
-      return subtree.isEmpty() ? json.putNull("path") : null;
+      return isRestricted ? null : new LocatedOperation(index, operation, null, null, null, false);
     }
     NodeId node = createdNode != null ? createdNode : getSubject(operation);
     boolean changesPosition = operation.hasMove() || operation.hasRename();
     Location previous = changesPosition ? findVisibleLocation(node) : null;
     updatePosition(node, operation);
     Location location = findVisibleLocation(node);
-    json.put("path", formatPath(location));
-    if (changesPosition) {
-      json.put("previousPath", formatPath(previous));
-    } else if (operation.hasMerge()) {
-      json.put("intoPath", formatPath(findVisibleLocation(getDestination(operation))));
+    if (isRestricted && location == null && previous == null) {
+      return null;
     }
-    if (subtree.isEmpty()) {
-      return json;
-    }
-    json.remove("otherwise");
-    if (location == null) {
-      json.remove(List.of("parent", "name"));
-    }
-    return location == null && previous == null ? null : json;
+    Location other =
+        operation.hasMerge() ? findVisibleLocation(getDestination(operation)) : previous;
+    return new LocatedOperation(index, operation, createdNode, location, other, isRestricted);
   }
 
-  /** Formats {@code operation} on an ancestor of {@code top} as a delete or move of {@code top}. */
-  ObjectNode formatAncestorOperation(int index, Operation operation, NodeId top) {
+  /** Returns {@code operation} on an ancestor of {@code top} as a delete or move of {@code top}. */
+  LocatedOperation locateAncestorOperation(int index, Operation operation, NodeId top) {
     Location previous = findVisibleLocation(top);
     updatePosition(getSubject(operation), operation);
     Operation.Builder equivalent = Operation.newBuilder();
@@ -120,18 +112,22 @@ final class OperationFormatter {
           .setNode(top.toBytes())
           .setParent(Objects.requireNonNull(findPosition(top)).parent.toBytes());
     }
-    Location location = findVisibleLocation(top);
-    ObjectNode json =
-        TransactionJson.formatOperation(equivalent.build(), null)
-            .put("operationIndex", index)
-            .put("path", formatPath(location));
-    if (location == null) {
-      json.remove("parent");
-    }
-    return equivalent.hasMove() ? json.put("previousPath", formatPath(previous)) : json;
+    return new LocatedOperation(
+        index,
+        equivalent.build(),
+        null,
+        findVisibleLocation(top),
+        previous,
+        /* isRestricted= */ true);
   }
 
   private void updatePosition(NodeId node, Operation operation) {
+    if (!operation.hasInsert()
+        && !operation.hasEnsure()
+        && !operation.hasMove()
+        && !operation.hasRename()) {
+      return;
+    }
     Position previous = findPosition(node);
     Position position =
         switch (operation.getKindCase()) {
@@ -154,25 +150,25 @@ final class OperationFormatter {
   }
 
   /** Past {@link #MAX_LONG_PATH_CHARS}, a long path is relative to the ID of the node's parent. */
-  private @Nullable String formatPath(@Nullable Location location) {
+  @Nullable String formatPath(@Nullable Location location) {
     if (location == null) {
       return null;
     }
-    if (location.length > MAX_PATH_LENGTH) {
-      longPathCharCount += location.length;
+    if (location.getLength() > MAX_PATH_LENGTH) {
+      longPathCharCount += location.getLength();
       if (longPathCharCount > MAX_LONG_PATH_CHARS) {
         return "(%s)/%s"
             .formatted(
-                Objects.requireNonNull(location.path.parent()).node(), location.path.formatName());
+                Objects.requireNonNull(location.getPath().parent()).node(),
+                location.getPath().formatName());
       }
     }
-    return location.path.format();
+    return location.format();
   }
 
   /** Returns null if the path is unknown or outside the subtree. */
   private @Nullable Location findVisibleLocation(NodeId node) {
-    // The moves of a failed transaction can form a cycle.
-    SequencedMap<NodeId, String> steps = new LinkedHashMap<>();
+    List<Step> steps = new ArrayList<>(2);
     NodeId current = node;
     Location location;
     while ((location = locations.get(current)) == null) {
@@ -181,24 +177,21 @@ final class OperationFormatter {
         break;
       }
       Position position = findPosition(current);
-      if (position == null || steps.put(current, position.name) != null) {
+      // The moves of a failed transaction can form a cycle, which returns to the step at half the
+      // distance.
+      if (position == null
+          || (!steps.isEmpty() && steps.get(steps.size() / 2).node.equals(current))) {
         return null;
       }
+      steps.add(new Step(current, position.name));
       current = position.parent;
     }
-    for (Map.Entry<NodeId, String> step : steps.reversed().entrySet()) {
-      NodePath path = new NodePath(location.path, step.getKey(), step.getValue());
-      boolean isVisible =
-          location.depth < subtree.size() ? path.isWithin(subtree) : location.isVisible;
-      location =
-          new Location(
-              path,
-              location.depth + 1,
-              location.length + 1 + path.formatName().length(),
-              isVisible);
-      locations.put(step.getKey(), location);
+    for (int index = steps.size() - 1; index >= 0; index--) {
+      Step step = steps.get(index);
+      location = location.createChild(step.node, step.name, subtree);
+      locations.put(step.node, location);
     }
-    return location.isVisible ? location : null;
+    return location.isVisible() ? location : null;
   }
 
   /** Later moves of its ancestors bring an ended node neither into the subtree nor out of it. */
@@ -207,15 +200,12 @@ final class OperationFormatter {
         subtree.isEmpty() || newPositions.containsKey(node)
             ? null
             : positions.findPathAtEnd(node, timestampBefore);
-    return path == null
-        ? null
-        : new Location(
-            path, path.getNames().size(), path.format().length(), path.isWithin(subtree));
+    return path == null ? null : Location.of(path, subtree);
   }
 
   private void clearLocations() {
     locations = new HashMap<>();
-    locations.put(NodeId.ROOT, new Location(NodePath.ROOT, 0, 0, subtree.isEmpty()));
+    locations.put(NodeId.ROOT, Location.of(NodePath.ROOT, subtree));
   }
 
   private @Nullable Position findPosition(NodeId node) {
