@@ -77,6 +77,8 @@ the [manual](../README.md#documentation) describes today's. [bugs/](bugs) has th
 - [Live updates: shards publish changed paths, nodes match them](live-updates.md)
 - [The change feed: read the stored decisions, and fence each page](change-feed.md)
 - [Finding an order](order-lookup.md)
+- [A SQL mirror](sql-mirror.md)
+- [Reverting commits](revert.md)
 - [How the console sees all nodes](console-overview.md)
 - [Metrics](metrics.md)
 - [Getting web pages into the server](web-assets.md)

@@ -24,6 +24,16 @@ export interface NodePage {
   nextPageToken: string | null;
 }
 
+export interface RevertResult {
+  outcome: "reverted" | "alreadyReverted" | "unchanged" | "failed";
+  revert: string | null;
+  message: string | null;
+  operationCount: number;
+  operations: Operation[];
+  sparedCount: number;
+  spared: { node: string; path: string; field: string | null; reason: string }[];
+}
+
 export interface MatchPage {
   timestamp: string;
   matches: (TreeNode & { path: string })[];

@@ -944,3 +944,22 @@ test("creates an index, finds nodes by value in pages, and drops it", async () =
   await expectText(page.getByRole("status"), "Dropped console-code");
   await expect.poll(() => row.count()).toBe(0);
 });
+
+test("reverts a transaction after a dry run that lists what it spares", async () => {
+  const formatSet = (field: string, value: number) =>
+    `{"op":"set","node":"/undo","field":"${field}","value":${value}}`;
+  await commitInOffice(`{"op":"insert","parent":"/","name":"undo","fields":{"a":1,"b":1}}`);
+  await commitInOffice([formatSet("a", 2), formatSet("b", 2)].join());
+  const [mistake] = await runListing("history", "/undo");
+  await commitInOffice(formatSet("b", 3));
+  await loadAddress(`transactions?id=${String(mistake?.transaction)}`);
+
+  await page.getByRole("button", { name: "Revert…" }).click();
+  await expectText(page.getByLabel("Revert"), "the field has been changed since");
+  await saveScreenshot("revert");
+  expect(await runListing("tree", "/undo")).toMatchObject([{ fields: { a: 2, b: 3 } }]);
+  await page.getByRole("button", { name: "Confirm" }).click();
+
+  await expectText(page.getByLabel("Revert"), "Reverted");
+  expect(await runListing("tree", "/undo")).toMatchObject([{ fields: { a: 1, b: 3 } }]);
+});

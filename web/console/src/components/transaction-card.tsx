@@ -1,5 +1,6 @@
 import { useState } from "preact/hooks";
 import { formatAddress } from "../address.js";
+import { isAdministrator } from "../api.js";
 import { explainFailure } from "../explanations.js";
 import { useTransaction } from "../listing.js";
 import type { Operation, TransactionEvent } from "../replies.js";
@@ -7,6 +8,7 @@ import { Badge, Timestamp, TransactionLink } from "./controls.js";
 import { CurrentState } from "./current-state.js";
 import { OperationText } from "./operation-text.js";
 import { FailureSides } from "./refusal-card.js";
+import { RevertAction } from "./revert-action.js";
 
 const TONES = { committed: "good", refused: "warning", invalid: "bad" } as const;
 const PRUNED_RETRY = {
@@ -88,6 +90,9 @@ export function TransactionCard({ event }: { event: TransactionEvent }) {
             </button>
           )}
         </details>
+      )}
+      {isCommitted && operations.length > 0 && isAdministrator() && (
+        <RevertAction transaction={event.transaction} />
       )}
     </article>
   );

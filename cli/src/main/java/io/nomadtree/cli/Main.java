@@ -13,6 +13,7 @@ import io.nomadtree.cli.office.IndexCommand;
 import io.nomadtree.cli.office.MirrorCommand;
 import io.nomadtree.cli.office.NormalizeNamesCommand;
 import io.nomadtree.cli.office.QueryCommand;
+import io.nomadtree.cli.office.RevertCommand;
 import io.nomadtree.cli.office.RulesCommand;
 import io.nomadtree.cli.office.TreeCommand;
 import io.nomadtree.cli.simulate.DemoCommand;
@@ -51,6 +52,7 @@ import picocli.CommandLine.ScopeType;
       HistoryCommand.class,
       DiffCommand.class,
       FeedCommand.class,
+      RevertCommand.class,
       MirrorCommand.class,
       QueryCommand.class,
       IndexCommand.class,

@@ -28,6 +28,10 @@ abstract class JsonLinesCommand implements Callable<Integer> {
     return ExitCode.OK;
   }
 
+  CommandSpec getSpec() {
+    return spec;
+  }
+
   void reportRetry(Exception failure) {
     spec.commandLine().getErr().println("nomadtree: still retrying: " + Failures.describe(failure));
   }

@@ -64,6 +64,9 @@ public final class BackOffice {
             "POST /v1/rules/set",
             (cluster, request) -> RuleRequests.setRules(cluster, request, idempotencyKeys)),
         createEndpoint("GET /v1/transactions", TransactionListing::listTransactions),
+        createGatedEndpoint(
+            "POST /v1/revert",
+            (cluster, request) -> Reverts.revertPage(cluster, request, idempotencyKeys)),
         createEndpoint("GET /v1/inbox", TransactionListing::listInbox),
         createGatedEndpoint("POST /v1/inbox/retry", InboxActions::retry),
         createEndpoint("GET /v1/inbox/later-writes", LaterWrites::listWrites),

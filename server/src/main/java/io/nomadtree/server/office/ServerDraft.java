@@ -185,6 +185,11 @@ final class ServerDraft implements OperationSink, Replayer.Draft {
         /* isConsented= */ false);
   }
 
+  /** As {@link #appendOperation}, but pinned references keep their timestamps. */
+  @Nullable NodeId appendWithPins(Operation operation) {
+    return addOperation(operation, /* isConsented= */ false);
+  }
+
   private @Nullable NodeId addOperation(Operation operation, boolean isConsented) {
     checkFormat(operation);
     NodeId createdNode =

@@ -1,0 +1,22 @@
+# Reverting commits
+
+`diff` showed a bad update, and nothing reversed it. The [manual](../docs/office/revert.md) has the behavior.
+
+| Question | Option | Result |
+|---|---|---|
+| What is reversed | Each operation, by its inverse | Needs a rule for fallbacks, forwarding, the steps of a merge, and a field that is written twice |
+| | **The difference between the snapshots before and after the commit** | The effects only name the nodes and fields to compare. A merge is then nodes that ended, moved and appeared |
+| A period | One difference between its two ends | Mixes in the writes of other authors, and can exceed a transaction's limits |
+| | **One revert for each commit, newest first** | Each is atomic. A later revert restores the values that an earlier one expects, so the author's own later edits do not count as edits to spare |
+| Once only | An idempotency key of the caller | Two administrators would each refund an order |
+| | **An ID that derives from the reversed commit, uploaded as a trial** | A failure is not stored, so it neither uses up the ID nor enters the inbox, where a retry could commit it a second time |
+| The order of steps | Fixed phases | A move can need a recreated parent, whose name an inserted node holds, which can be deleted only after a move |
+| | **Repeat the steps that are left while any succeeds** | A cycle, such as two swapped names, is spared and reported |
+
+Sparing later edits fact by fact is right for a price list, but not for an order: if its line was amended, the order stays, and reversing its `add` would refund it.
+So additions are reversed only if every node that the commit inserted is deleted.
+
+An inserted node's ID derives from its transaction, and a tombstone is final. So undoing a delete makes a copy. Reviving the ID would need a new operation in the protocol,
+in both SDKs and in the checker, and was not tried.
+
+`RandomRevertTest` reverts random transactions, and compares the tree with the earlier one. Its seeds 0 to 59 passed at the first run.

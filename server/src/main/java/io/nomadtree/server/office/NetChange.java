@@ -1,0 +1,110 @@
+package io.nomadtree.server.office;
+
+import io.nomadtree.core.FieldRules;
+import io.nomadtree.core.NodeId;
+import io.nomadtree.core.NomadtreeException;
+import io.nomadtree.protocol.ErrorCode;
+import io.nomadtree.protocol.TransactionRecord;
+import io.nomadtree.server.office.EffectLister.Effect;
+import io.nomadtree.server.tree.Cell;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * The nodes and fields that can differ between the snapshots directly before and after one commit.
+ * Its effects only name them, so merges, fallbacks and forwarding need no rule of their own.
+ */
+final class NetChange {
+  private static final int MAX_NODE_COUNT = 50_000;
+
+  final SnapshotTree before;
+  final SnapshotTree after;
+
+  /** Those that it can have created, moved, renamed or ended. An ended one follows its parent. */
+  final Set<NodeId> nodes = new LinkedHashSet<>();
+
+  /** For each field that it can have changed, whether it has only added to it. */
+  final Map<Cell, Boolean> isAdditionByCell = new LinkedHashMap<>();
+
+  NetChange(ClusterAccess cluster, TransactionRecord record) {
+    long timestamp = record.getVerdict().getTimestamp();
+    // Below the horizon, the record can lack its operations.
+    cluster.leaseTimestamp(NodeId.ROOT, timestamp - 1);
+    before = new SnapshotTree(cluster, timestamp - 1);
+    after = new SnapshotTree(cluster, timestamp);
+    List<Effect> effects =
+        EffectLister.hasMergeWithChildren(record)
+            ? EffectLister.listExpandedEffects(cluster, record)
+            : EffectLister.listEffects(record);
+    List<NodeId> restructured = new ArrayList<>();
+    for (Effect effect : effects) {
+      FieldRules.FieldOperation write = FieldRules.getFieldOperation(effect.operation());
+      NodeId node = effect.findRestructuredNode();
+      if (write != null) {
+        Cell cell = new Cell(NodeId.of(write.node()), write.field());
+        isAdditionByCell.merge(cell, effect.operation().hasAdd(), Boolean::logicalAnd);
+      } else if (node != null) {
+        restructured.add(node);
+      } else if (effect.createdNode() != null) {
+        addNode(effect.createdNode());
+      }
+    }
+    for (SnapshotTree snapshot : List.of(before, after)) {
+      expectNodes(snapshot);
+      snapshot.expectNodes(restructured);
+    }
+    // The steps of a merge name its descendants first.
+    restructured.reversed().forEach(this::addSubtree);
+  }
+
+  static boolean isLive(SnapshotTree snapshot, NodeId node) {
+    return node.isRoot() || snapshot.findSlot(node) != null;
+  }
+
+  void expectNodes(SnapshotTree snapshot) {
+    snapshot.expectNodes(nodes);
+    snapshot.expectNodes(isAdditionByCell.keySet().stream().map(Cell::node).toList());
+  }
+
+  /** Adds {@code top}, and the descendants that have ended with it. */
+  private void addSubtree(NodeId top) {
+    if (!isLive(before, top) || (!top.isEnsured() && !addNode(top))) {
+      return;
+    }
+    List<NodeId> pending = new ArrayList<>(List.of(top));
+    for (int index = 0; index < pending.size(); index++) {
+      NodeId node = pending.get(index);
+      addNode(node);
+      // The commit can have ensured an ended node again.
+      if (node.isEnsured() || !isLive(after, node)) {
+        before.prefetchSubtree(node);
+        before.discardTruncatedListings();
+        List<NodeId> children = before.listChildren(node);
+        after.expectNodes(children);
+        children.stream()
+            .filter(child -> child.isEnsured() || addNode(child))
+            .forEach(pending::add);
+        if (isLive(after, node)) {
+          before
+              .getFields(node)
+              .keySet()
+              .forEach(name -> isAdditionByCell.put(new Cell(node, name), false));
+        }
+      }
+    }
+  }
+
+  /** Returns whether {@code node} is new. */
+  private boolean addNode(NodeId node) {
+    if (nodes.size() == MAX_NODE_COUNT && !nodes.contains(node)) {
+      throw new NomadtreeException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "the transaction has created, moved or deleted over " + MAX_NODE_COUNT + " nodes");
+    }
+    return nodes.add(node);
+  }
+}

@@ -1,0 +1,73 @@
+import { useState } from "preact/hooks";
+import { requestJson } from "../api.js";
+import { useAction } from "../hooks.js";
+import type { RevertResult } from "../replies.js";
+import { ErrorBanner, NodeLink, TransactionLink } from "./controls.js";
+import { OperationText } from "./operation-text.js";
+
+const MAX_LISTED_COUNT = 20;
+
+/** Reverses a committed transaction, after a dry run that the user confirms. */
+export function RevertAction({ transaction }: { transaction: string }) {
+  const [result, setResult] = useState<RevertResult>();
+  const { runAction, isRunning, notice } = useAction(() => undefined);
+  const sendRequest = (dryRun: boolean) =>
+    runAction(async () => {
+      const body = { transaction, dryRun };
+      setResult((await requestJson<{ results: RevertResult[] }>("/v1/revert", body)).results[0]);
+      return undefined;
+    });
+  const awaitsConfirmation = result?.outcome === "reverted" && result.revert === null;
+  return (
+    <section aria-label="Revert">
+      <ErrorBanner text={notice?.text} />
+      {result && <ResultText result={result} />}
+      <div class="buttons">
+        {result === undefined && (
+          <button disabled={isRunning} onClick={() => sendRequest(true)}>
+            Revert…
+          </button>
+        )}
+        {awaitsConfirmation && (
+          <>
+            <button onClick={() => setResult(undefined)}>Cancel</button>
+            <button class="primary" disabled={isRunning} onClick={() => sendRequest(false)}>
+              Confirm
+            </button>
+          </>
+        )}
+      </div>
+    </section>
+  );
+}
+
+function ResultText({ result }: { result: RevertResult }) {
+  const { outcome, revert, message, operationCount, operations, sparedCount, spared } = result;
+  const counts = `Operations: ${operationCount}. Spared changes: ${sparedCount}.`;
+  const summaries = {
+    reverted: `${revert === null ? "Dry run" : "Reverted"}. ${counts}`,
+    alreadyReverted: "It has already been reverted.",
+    unchanged: `Nothing is left to revert. ${counts}`,
+    failed: `It cannot be reverted: ${message ?? ""}`,
+  };
+  return (
+    <>
+      <p>
+        <b>{summaries[outcome]}</b>{" "}
+        {revert !== null && <TransactionLink id={revert}>Open the revert</TransactionLink>}
+      </p>
+      {operations.slice(0, MAX_LISTED_COUNT).map((operation, index) => (
+        <OperationText key={index} operation={operation} isCommitted={revert !== null} />
+      ))}
+      {spared.slice(0, MAX_LISTED_COUNT).map(({ node, path, field, reason }, index) => (
+        <p key={index}>
+          Spares{" "}
+          <NodeLink id={node}>
+            <code>{path}</code>
+          </NodeLink>{" "}
+          {field}: {reason}
+        </p>
+      ))}
+    </>
+  );
+}
