@@ -7,6 +7,7 @@ import static io.nomadtree.server.json.ValueJson.formatTimestamp;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.nomadtree.core.Claims;
+import io.nomadtree.core.NodeId;
 import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.core.Operations;
 import io.nomadtree.core.TransactionIds;
@@ -170,13 +171,19 @@ public final class TransactionJson {
           .put("op", formatKind(OperationKind.forNumber(operation.getKindCase().getNumber())))
           .put("malformed", defect);
     }
+    return formatOperation(
+        operation, Operations.findCreatedNode(transaction.getId(), index, operation));
+  }
+
+  /** {@code operation} is well-formed, and yields {@code createdNode}. */
+  public static ObjectNode formatOperation(Operation operation, @Nullable NodeId createdNode) {
     return Json.buildObject(
         json -> {
           json.writeStartObject();
           new OperationWriter(json)
               .writeMembers(
                   operation,
-                  Operations.findCreatedNode(transaction.getId(), index, operation),
+                  createdNode,
                   EnumSet.complementOf(EnumSet.of(OperationWriter.Detail.PINNED_TIMESTAMPS)));
           json.writeEndObject();
         });
