@@ -67,6 +67,8 @@ export interface Version {
 }
 
 export interface HistoryPage {
+  erased?: true;
+  erasedFields?: string[];
   node: string;
   path: string;
   versions: Version[];
@@ -210,4 +212,42 @@ export interface ResolutionReply {
   conflicts?: RetryConflict[];
   verdicts: Verdict[];
   resolution: { dismissed: boolean; resolvedBy: { author: string | null } } | null;
+}
+
+export interface Erasure {
+  id: string;
+  state: "pending" | "erased";
+  node: string;
+  fields: string[] | null;
+  nodeCount: number;
+  reason: string;
+  author: string;
+  time: string;
+}
+
+export interface ErasurePlan extends Pick<Erasure, "node" | "fields" | "nodeCount"> {
+  currentFields: string[];
+}
+
+export interface LaggingStore {
+  subject: string;
+  homeKey: string;
+  lastSyncTime: string | null;
+}
+
+export interface ErasureReport extends Erasure {
+  pending: {
+    copy: string;
+    message: string;
+    nodes?: { id: number; waitingFor: string }[];
+    stores?: LaggingStore[];
+    transactions?: string[];
+  }[];
+  notCovered: {
+    movedNodes: string[];
+    ensuredNames: string[];
+    merges: string[];
+    retiredStores: LaggingStore[];
+  };
+  error: string | null;
 }

@@ -963,3 +963,25 @@ test("reverts a transaction after a dry run that lists what it spares", async ()
   await expectText(page.getByLabel("Revert"), "Reverted");
   expect(await runListing("tree", "/undo")).toMatchObject([{ fields: { a: 1, b: 3 } }]);
 });
+
+test("erases a field, and reports what is pending", async () => {
+  await commitInOffice(
+    `{"op":"insert","parent":"/","name":"erasure","fields":{"phone":"555-0100","tier":"gold"}}`,
+  );
+  await loadAddress("erasures?node=/erasure");
+  await page.getByRole("textbox", { name: "Fields" }).fill("phone,");
+  await submitSearch("Ticket", MARKUP);
+  await expectText(page.getByRole("status"), "non-empty names");
+
+  await submitSearch("Fields", "phone");
+
+  const report = page.getByLabel("Report");
+  await expectText(report, MARKUP);
+  await expectText(report, "Pending: archive");
+  await saveScreenshot("erasure");
+  await report.getByRole("link").first().click();
+  await expectText(page.getByLabel("Fields"), "Earlier values are erased: phone.");
+  await expectText(page.getByLabel("Fields"), "gold");
+  await openPage("Erasures");
+  await expectText(page.getByRole("row", { name: "the fields phone" }), "pending");
+});

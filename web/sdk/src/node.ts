@@ -21,7 +21,7 @@ import {
   isErasurePending,
   resumeErasure,
 } from "./store/replaced-file-erasure.js";
-import { readReplacedRecords } from "./store/replaced-files.js";
+import { readReplacedRecords, tryDeleteExtracts } from "./store/replaced-files.js";
 import { isOutOfSpace, RESERVE_NAME, SpaceReserve } from "./store/space-reserve.js";
 import { WriteInDoubtError } from "./store/storage-errors.js";
 import type {
@@ -140,8 +140,18 @@ export class DirectoryStorage extends LocalLocks implements Storage {
   }
 
   async eraseDeleted(isForced = false): Promise<void> {
-    await this.#callDatabase(() => this.#database.compactRange("", "~"));
+    await this.#callDatabase(async () => {
+      await this.#database.compactRange("", "~");
+      // LevelDB rewrites a table of its last level only if a table above overlaps it.
+      await this.#writeBatch(new Map(["!", "~"].map((key) => [key, undefined])));
+      await this.#database.compactRange("", "~");
+    });
     await this.#reserve.runWrite(() => eraseReplacedChunks(this.directory, isForced));
+  }
+
+  async tryPurgeFiles(keyPrefix: string): Promise<boolean> {
+    await this.eraseDeleted();
+    return !(await this.hasPendingErasure()) && tryDeleteExtracts(this.directory, keyPrefix);
   }
 
   hasPendingErasure(): Promise<boolean> {

@@ -48,7 +48,13 @@ export interface ReadOptions extends RequestOptions {
 }
 
 /** A node of a snapshot. `validTo` is the commit timestamp that ended it later. */
-export type SnapshotNode = TreeNode & { readonly validTo: ids.Timestamp | undefined };
+export type SnapshotNode = TreeNode & {
+  readonly validTo: ids.Timestamp | undefined;
+  /** Whether a later erasure has removed its name and all its fields. */
+  readonly isErased: boolean;
+  /** The fields that a later erasure has removed. */
+  readonly erasedFields: readonly string[];
+};
 
 export interface SnapshotPage {
   readonly timestamp: ids.Timestamp;
@@ -127,6 +133,7 @@ export class ServerClient {
       timestamp: options.at && ids.parseKey(ids.parseTimestamp(options.at)),
       depth: options.depth,
       maxNodeCount: options.pageSize,
+      marksErasures: options.at !== undefined,
     });
     let earlierFields: Node["fields"] = [];
     do {
@@ -290,6 +297,8 @@ function decodeNode(
     carriesAllChildren,
   );
   return Object.assign(node, {
+    isErased: message.isErased,
+    erasedFields: message.erasedFields,
     validTo: message.validTo ? ids.toTimestamp(message.validTo) : undefined,
   });
 }

@@ -1,6 +1,6 @@
 import { useState } from "preact/hooks";
-import type { AddressQuery } from "../address.js";
-import { formatTarget, type Query } from "../api.js";
+import { formatAddress, type AddressQuery } from "../address.js";
+import { formatTarget, isAdministrator, type Query } from "../api.js";
 import { useReply } from "../hooks.js";
 import { useNodePage } from "../node-pages.js";
 import type { HistoryPage, Version } from "../replies.js";
@@ -59,8 +59,15 @@ export function NodeDetail(props: {
               Parent
             </NodeLink>
           )}
+          {id !== undefined && isAdministrator() && (
+            <a href={formatAddress("erasures", { node: id })}>Erase…</a>
+          )}
         </header>
         <ErrorBanner text={error ?? history.error} />
+        {history.data?.erased && <p class="empty">Its earlier fields and names are erased.</p>}
+        {history.data?.erasedFields && (
+          <p class="empty">Earlier values are erased: {history.data.erasedFields.join(", ")}.</p>
+        )}
         {node && Object.keys(node.fields).length === 0 && <p class="empty">It has no fields.</p>}
         {node && <FieldTable fields={node.fields} />}
         {data && history.data && !node && (

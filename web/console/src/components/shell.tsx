@@ -5,6 +5,7 @@ import { findHorizon, listProblems, useOverview, type Overview } from "../overvi
 import { ClusterPage } from "./cluster-page.js";
 import { Badge, ErrorBanner } from "./controls.js";
 import { DevicesPage } from "./devices-page.js";
+import { ErasuresPage } from "./erasures-page.js";
 import { FindPage } from "./find-page.js";
 import { InboxPage } from "./inbox-page.js";
 import { SignInPage } from "./sign-in-page.js";
@@ -18,6 +19,7 @@ const PAGE_TITLES = {
   find: "Find",
   devices: "Devices",
   inbox: "Inbox",
+  erasures: "Erasures",
 };
 
 /** The navigation around the page that the address names. */
@@ -83,6 +85,8 @@ function Page(props: { address: Address; overview: Overview; isStale: boolean })
       return <DevicesPage key={searchKey} query={query} />;
     case "inbox":
       return <InboxPage key={searchKey} query={query} />;
+    case "erasures":
+      return <ErasuresPage key={searchKey} query={query} />;
     default:
       return <ClusterPage overview={props.overview} isStale={props.isStale} />;
   }

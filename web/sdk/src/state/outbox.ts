@@ -1,3 +1,7 @@
+import { create, toBinary } from "@bufbuild/protobuf";
+import type { OutboxRecord } from "../generated/nomadtree/v1/erasure_pb.js";
+import { TransactionSchema } from "../generated/nomadtree/v1/transaction_pb.js";
+import { StoredEntrySchema } from "../generated/nomadtree/web/store_pb.js";
 import { parseKey, type TransactionId } from "../model/ids.js";
 import {
   DependencyGraph,
@@ -13,7 +17,13 @@ import {
   type Resolution,
 } from "../model/transaction.js";
 import type { DeviceStore } from "../store/device-store.js";
-import { isDecided, type DecidedEntry, type OutboxEntry } from "../store/outbox-entry.js";
+import {
+  decodeEntry,
+  isDecided,
+  type DecidedEntry,
+  type OutboxEntry,
+} from "../store/outbox-entry.js";
+import { decodeTransactionId } from "../wire/value-codec.js";
 import { collectLostNonces, isRecoveredPlaceholder } from "./lost-entries.js";
 
 const MAX_UPLOAD_COUNT = 2000;
@@ -176,6 +186,31 @@ export class Outbox {
     const state = { unresolvedSequences, lostNonces };
     await this.store.write({ state, entries: [removeVerdict(entry)] });
     this.unresolved = unresolved;
+  }
+
+  /** Replaces the entries that have the IDs of `records`. */
+  async replaceRedacted(records: readonly OutboxRecord[]): Promise<void> {
+    const entriesBySequence = new Map<bigint, OutboxEntry>();
+    for (const { transaction, verdict } of records) {
+      const id = decodeTransactionId(transaction?.id);
+      const entry =
+        this.pending.find((each) => each.transaction.id === id) ??
+        (await this.store.findDecidedEntry(id));
+      if (entry && transaction) {
+        const redacted = create(StoredEntrySchema, {
+          sequence: entry.sequence,
+          transaction: toBinary(TransactionSchema, transaction),
+          verdict: verdict ?? entry.verdictMessage,
+        });
+        entriesBySequence.set(entry.sequence, decodeEntry(redacted));
+      }
+    }
+    await this.store.write({ replacedEntries: [...entriesBySequence.values()] });
+    const replace = (entry: OutboxEntry) => entriesBySequence.get(entry.sequence) ?? entry;
+    this.pending = this.pending.map(replace);
+    this.uncovered = this.uncovered.map(replace).filter(isDecided);
+    this.unresolved = this.unresolved.map(replace).filter(isDecided);
+    this.last &&= replace(this.last);
   }
 
   /** Returns the next consecutive entries to upload: at most `maxBytes`, or a single one. */

@@ -6,6 +6,7 @@ import {
   type SyncEnd,
   type SyncRequest,
 } from "../generated/nomadtree/v1/api_pb.js";
+import type { OutboxRecord } from "../generated/nomadtree/v1/erasure_pb.js";
 import type { RuleSet } from "../generated/nomadtree/v1/rules_pb.js";
 import { NomadtreeError } from "../model/errors.js";
 import type { TransactionId } from "../model/ids.js";
@@ -21,6 +22,7 @@ import { writeIndexes } from "../store/stored-indexes.js";
 import { encodeTransactionId } from "../wire/value-codec.js";
 import { findClaim } from "./claims.js";
 import { advanceState, getRequestPosition } from "./epochs.js";
+import { isEmptyPlaceholder } from "./lost-entries.js";
 import type { LocalState } from "./local-state.js";
 
 export interface Upload {
@@ -98,6 +100,7 @@ export class SyncState {
           cursor,
           resumeToken,
           rulesDigest: store.state.rules?.digest ?? 0n,
+          erasures: { revision: store.state.erasureRevision },
           ...position,
           failedNonces: entries
             .filter(({ verdict }) => verdict && verdict.status !== "committed")
@@ -166,6 +169,53 @@ export class SyncState {
   /** Queues the lost transactions that are readable again, and returns whether there are any. */
   queueRecoveredEntries(): Promise<boolean> {
     return this.local.queueRecoveredEntries();
+  }
+
+  /** Whether a page that a rewrite of the files would destroy can hold an unsent order. */
+  get canRecoverLostWork(): boolean {
+    const { store, outbox } = this.local;
+    return (
+      Object.values(store.state.lostNonces).some((nonce) => nonce !== 0n) ||
+      outbox.unresolved.some(isEmptyPlaceholder)
+    );
+  }
+
+  isUnresolved(sequence: bigint): boolean {
+    return this.local.store.state.unresolvedSequences.includes(sequence);
+  }
+
+  readEntries(homeKey: bigint, firstSequence: bigint, maxCount: number): Promise<OutboxEntry[]> {
+    return this.#runOnStore(homeKey, () => this.local.store.readEntries(firstSequence, maxCount));
+  }
+
+  /** Replaces the entries that have the IDs of `records`. */
+  storeRedacted(homeKey: bigint, records: readonly OutboxRecord[]): Promise<void> {
+    return this.#runOnStore(homeKey, async () => {
+      if (records.length > 0) {
+        await this.local.outbox.replaceRedacted(records);
+        this.local.publishRebuild("verdictsReceived", []);
+      }
+    });
+  }
+
+  /**
+   * Removes all replaced data from the store's files, and then records `erasureRevision`. Returns
+   * false if the store has to keep unreadable pages.
+   */
+  tryPurgeFiles(homeKey: bigint, erasureRevision: bigint): Promise<boolean> {
+    return this.#runOnStore(homeKey, async () => {
+      const { store, replica, storage } = this.local;
+      if (await storage.hasPendingErasure?.()) {
+        return false;
+      }
+      await replicaLog.rewriteLog(store, replica);
+      if (!(await store.tryPurgeFiles())) {
+        return false;
+      }
+      await store.write({ state: { erasureRevision } });
+      await writeIndexes(store, replica);
+      return true;
+    });
   }
 
   /** Schedules all retained transactions for upload, and returns whether there are any. */
@@ -293,6 +343,15 @@ export class SyncState {
       this.lostLockSignal?.throwIfAborted();
       return action();
     }, selection);
+  }
+
+  #runOnStore<T>(homeKey: bigint, action: () => Promise<T>): Promise<T> {
+    return this.#runExclusive(() => {
+      if (this.local.store.state.homeKey !== homeKey) {
+        throw new NomadtreeError("UNAVAILABLE", "the store was cleared, or the subject changed");
+      }
+      return action();
+    });
   }
 
   #checkUnchanged(position: DownloadPosition): void {

@@ -31,6 +31,8 @@ export interface StoreWrite {
   /** New entries, or the verdicts of stored ones. */
   readonly entries?: readonly OutboxEntry[];
   readonly deletedEntries?: readonly OutboxEntry[];
+  /** Stored entries whose transaction and verdict are replaced. */
+  readonly replacedEntries?: readonly OutboxEntry[];
   /** Replaces the chunk log. The chunks outside it are deleted. */
   readonly chunkLog?: ChunkLog;
   /** The last chunks of `chunkLog`. */
@@ -173,6 +175,7 @@ export class DeviceStore {
     const chunkDeletions: Batch = new Map();
     deletedEntries.forEach((entry) => this.#entryRecords.deleteEntry(batch, entry));
     entries.forEach((entry) => this.#entryRecords.putEntry(batch, entry));
+    write.replacedEntries?.forEach((entry) => this.#entryRecords.replaceEntry(batch, entry));
     for (const [firstIndex, endIndex] of [
       [this.chunkLog.firstIndex, chunkLog.firstIndex],
       [chunkLog.endIndex, this.chunkLog.endIndex],
@@ -249,6 +252,14 @@ export class DeviceStore {
     await callStorage("erase", async () => this.cache?.erase());
     await this.write(write);
     await callStorage("erase", async () => this.storage.eraseDeleted?.());
+  }
+
+  /** Removes replaced records from the files. Returns false if unreadable pages have to stay. */
+  tryPurgeFiles(): Promise<boolean> {
+    return callStorage("erase", async () => {
+      await this.cache?.retainRange(this.chunkLog.firstIndex, this.chunkLog.endIndex);
+      return (await this.storage.tryPurgeFiles?.(this.#getKey(""))) ?? true;
+    });
   }
 
   /** Rewrites the copy of the identity if a kill or a full disk has left it missing or outdated. */

@@ -92,6 +92,11 @@ export class EntryRecords {
     }
   }
 
+  replaceEntry(batch: Batch, entry: OutboxEntry): void {
+    this.putEntry(batch, { ...entry, verdict: undefined, verdictMessage: undefined });
+    this.putEntry(batch, entry);
+  }
+
   deleteEntry(batch: Batch, { sequence, transaction }: OutboxEntry): void {
     batch.set(this.#getKey("entry", sequence), undefined);
     batch.set(this.#getKey("verdict", sequence), undefined);

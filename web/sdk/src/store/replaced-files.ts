@@ -1,5 +1,5 @@
 /** The records of the LevelDB logs and tables that were replaced because of bad sectors. */
-import { readdir } from "node:fs/promises";
+import { readdir, rm } from "node:fs/promises";
 import { basename, join } from "node:path";
 import { listReplacedFiles } from "./bad-sectors.js";
 import { readPages } from "./file-reads.js";
@@ -18,13 +18,29 @@ export const EXTRACT_SUFFIX = ".extracted";
 
 /** Returns each version of a record that is readable now. */
 export async function readReplacedRecords(directory: string): Promise<StoredRecord[]> {
-  const extracts = (await readdir(directory))
-    .filter((name) => name.endsWith(EXTRACT_SUFFIX))
-    .map((name) => join(directory, name));
-  const reads = [...extracts, ...(await listReplacedFiles(directory))].map(async (path) =>
-    decodeRecords(path, (await readPages(path)).content),
+  const reads = [...(await listExtracts(directory)), ...(await listReplacedFiles(directory))].map(
+    async (path) => decodeRecords(path, (await readPages(path)).content),
   );
   return (await Promise.all(reads)).flat();
+}
+
+/** Deletes the extracts, unless they have an outbox record of a store with another `keyPrefix`. */
+export async function tryDeleteExtracts(directory: string, keyPrefix: string): Promise<boolean> {
+  const isOwn = ({ key }: StoredRecord) =>
+    ["entry/", "verdict/"].some((kind) => key.startsWith(keyPrefix + kind));
+  if (!(await readReplacedRecords(directory)).every(isOwn)) {
+    return false;
+  }
+  for (const path of await listExtracts(directory)) {
+    await rm(path);
+  }
+  return true;
+}
+
+async function listExtracts(directory: string): Promise<string[]> {
+  return (await readdir(directory))
+    .filter((name) => name.endsWith(EXTRACT_SUFFIX))
+    .map((name) => join(directory, name));
 }
 
 export function isReplacedLog(path: string): boolean {

@@ -102,9 +102,14 @@ export function clearLog(store: DeviceStore, state: StateChange): Promise<void> 
 /** Rewrites a log without staged chunks from `replica`, once its deltas outweigh its base. */
 export async function compactLog(store: DeviceStore, replica: Replica): Promise<void> {
   const log = store.chunkLog;
-  if (log.deltaBytes <= log.baseBytes || log.deltaBytes <= MIN_COMPACTED_DELTA_BYTES) {
-    return;
+  if (log.deltaBytes > log.baseBytes && log.deltaBytes > MIN_COMPACTED_DELTA_BYTES) {
+    await rewriteLog(store, replica);
   }
+}
+
+/** Replaces a log without staged chunks with the current nodes of `replica`. */
+export async function rewriteLog(store: DeviceStore, replica: Replica): Promise<void> {
+  const log = store.chunkLog;
   const nodes = replica.listNodes();
   const contents = [];
   for (let index = 0; index < nodes.length; index += NODES_PER_COMPACTED_CHUNK) {

@@ -91,6 +91,11 @@ export interface Storage {
    */
   eraseDeleted?(isForced?: boolean): Promise<void>;
 
+  /**
+   * As `eraseDeleted`, and also removes the transactions in replaced files. Returns false if it has
+   * kept unreadable pages, or the transactions of a store with another `keyPrefix`.
+   */
+  tryPurgeFiles?(keyPrefix: string): Promise<boolean>;
   /** Returns whether `eraseDeleted` has kept such pages. */
   hasPendingErasure?(): Promise<boolean>;
 

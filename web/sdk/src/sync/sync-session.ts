@@ -22,6 +22,7 @@ import {
   watchForFailure,
   type Call,
 } from "./connection.js";
+import { ErasureExchange } from "./erasure-exchange.js";
 import type { Failover } from "./failover.js";
 import { LinkEstimator } from "./link-estimator.js";
 import { SyncStream } from "./sync-stream.js";
@@ -110,8 +111,9 @@ export class SyncSession {
     if (request.skipDownload) {
       request.resumeToken = new Uint8Array();
     }
+    const stream = new SyncStream(upload, this.state, this.verdicts);
     try {
-      if (!(await this.#exchangeFrames(call, upload))) {
+      if (!(await this.#exchangeFrames(call, upload, stream))) {
         return false;
       }
     } catch (error) {
@@ -139,6 +141,9 @@ export class SyncSession {
     const isComplete =
       isLast && (this.isUploadOnly || (isReplicaCurrent && !(await this.#recoverEntriesOnce())));
     this.#link.recordReplyEnd(isComplete);
+    if (isComplete && stream.end) {
+      return !(await new ErasureExchange(this.state, this.#link, call, request).run(stream.end));
+    }
     return isComplete;
   }
 
@@ -161,9 +166,8 @@ export class SyncSession {
   }
 
   /** Returns false if the request failed in a way that the next one continues from. */
-  async #exchangeFrames(call: Call, upload: Upload): Promise<boolean> {
+  async #exchangeFrames(call: Call, upload: Upload, stream: SyncStream): Promise<boolean> {
     const body = encodeUpload(upload, this.#oversizedId);
-    const stream = new SyncStream(upload, this.state, this.verdicts);
     const uploadMillis = this.#link.getUploadMillis(body.length);
     const watch = watchForFailure({ ...call, uploadMillis });
     const syncCall = { ...call, uploadMillis, failureSignal: watch.signal };

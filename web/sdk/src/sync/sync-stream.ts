@@ -17,7 +17,7 @@ const MAX_WRITTEN_VERDICT_COUNT = 500;
  * until a resume token makes them worth staging, so a short download is a single write.
  */
 export class SyncStream {
-  hasEnded = false;
+  end: SyncEnd | undefined;
   #chunks: Uint8Array[] = [];
   #position: DownloadPosition;
   #verdictCount = 0;
@@ -29,6 +29,10 @@ export class SyncStream {
     private readonly newVerdicts: Verdict[],
   ) {
     this.#position = upload.request;
+  }
+
+  get hasEnded(): boolean {
+    return this.end !== undefined;
   }
 
   get hasAllVerdicts(): boolean {
@@ -60,7 +64,7 @@ export class SyncStream {
         if (!this.upload.request.skipDownload) {
           await this.#applyDownload(kind.value);
         }
-        this.hasEnded = true;
+        this.end = kind.value;
         return true;
       case "error":
         throw new ServerError(kind.value);

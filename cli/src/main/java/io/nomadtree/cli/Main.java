@@ -6,6 +6,8 @@ import io.nomadtree.cli.bulk.ExportCommand;
 import io.nomadtree.cli.bulk.ImportCommand;
 import io.nomadtree.cli.cluster.ClusterCommand;
 import io.nomadtree.cli.device.DeviceCommand;
+import io.nomadtree.cli.erasure.EraseCommand;
+import io.nomadtree.cli.erasure.ErasuresCommand;
 import io.nomadtree.cli.office.DiffCommand;
 import io.nomadtree.cli.office.FeedCommand;
 import io.nomadtree.cli.office.HistoryCommand;
@@ -57,6 +59,8 @@ import picocli.CommandLine.ScopeType;
       QueryCommand.class,
       IndexCommand.class,
       RulesCommand.class,
+      EraseCommand.class,
+      ErasuresCommand.class,
       NormalizeNamesCommand.class,
       ImportCommand.class,
       ExportCommand.class,

@@ -30,6 +30,11 @@ public final class Placeholders {
     return transaction.getOmission() != Omission.OMISSION_UNSPECIFIED;
   }
 
+  /** Returns whether it can differ from another copy of itself: a placeholder, or a redaction. */
+  public static boolean lacksContent(Transaction transaction) {
+    return isPlaceholder(transaction) || transaction.getMetadata().getIsRedacted();
+  }
+
   /** Returns whether {@code transaction} stands for one whose operations its store has lost. */
   public static boolean isLost(Transaction transaction) {
     return transaction.getOmission() == Omission.DAMAGED && transaction.getOperationsCount() == 0;

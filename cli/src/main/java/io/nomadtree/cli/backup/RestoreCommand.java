@@ -2,6 +2,7 @@ package io.nomadtree.cli.backup;
 
 import io.nomadtree.cli.ConnectionOptions;
 import io.nomadtree.cli.S3Options;
+import io.nomadtree.cli.erasure.ErasuresCommand;
 import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.core.Timestamps;
 import io.nomadtree.server.archive.ArchiveNames;
@@ -72,6 +73,13 @@ public final class RestoreCommand implements Callable<Integer> {
       description = "The key of the archive (default: archive.key in the directory of --cluster).")
   private @Nullable Path keyFile;
 
+  @Option(
+      names = "--erasures",
+      paramLabel = "FILE",
+      description =
+          "Repeat the erasures that 'nomadtree erasures export' has written. An archive has its own.")
+  private @Nullable Path erasuresFile;
+
   @Option(names = "--test", description = "Do not seal the archive, so that its cluster goes on.")
   private boolean isTest;
 
@@ -117,7 +125,7 @@ public final class RestoreCommand implements Callable<Integer> {
         return;
       }
       try (ClusterConnection cluster = new ClusterConnection(connection, parallelism)) {
-        BackupLoader loader = new BackupLoader(cluster.createClient(), Awaiter.BLOCKING);
+        BackupLoader loader = createLoader(cluster);
         ArchiveRestore restore = new ArchiveRestore(reader, loader, isTest);
         RestorePlan plan = restore.planRestore(target, new SecureRandom());
         printPlan(plan);
@@ -162,7 +170,7 @@ public final class RestoreCommand implements Callable<Integer> {
         return;
       }
       try (ClusterConnection cluster = new ClusterConnection(connection, parallelism)) {
-        BackupLoader loader = new BackupLoader(cluster.createClient(), Awaiter.BLOCKING);
+        BackupLoader loader = createLoader(cluster);
         loader.beginRestore(manifest.proposeState(BackupLoader.createEpoch(new SecureRandom())));
         for (PageFile file : manifest.files()) {
           tasks.addTask(
@@ -177,8 +185,20 @@ public final class RestoreCommand implements Callable<Integer> {
                 ? "No device holds the imports and JSON transactions that the lost replicas had. Repeat them."
                 : "No device holds the revocations, token endings, rules, imports and JSON transactions"
                     + " since the backup. Repeat them.");
+        if (erasuresFile == null) {
+          printLine(
+              "Without --erasures, the values that were erased since the backup are back. Repeat those erasures.");
+        }
       }
     }
+  }
+
+  private BackupLoader createLoader(ClusterConnection cluster) throws IOException {
+    BackupLoader loader = new BackupLoader(cluster.createClient(), Awaiter.BLOCKING);
+    if (erasuresFile != null) {
+      ErasuresCommand.readExport(erasuresFile).forEach(loader::addErasure);
+    }
+    return loader;
   }
 
   private static boolean isArchiveDirectory(Path directory) throws IOException {

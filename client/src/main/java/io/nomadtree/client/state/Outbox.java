@@ -6,8 +6,10 @@ import io.nomadtree.client.store.OutboxEntry;
 import io.nomadtree.client.store.ResolvedWork;
 import io.nomadtree.core.Claims;
 import io.nomadtree.core.Resolutions;
+import io.nomadtree.protocol.ErasureState;
 import io.nomadtree.protocol.GuardFailure;
 import io.nomadtree.protocol.Operation;
+import io.nomadtree.protocol.OutboxRecord;
 import io.nomadtree.protocol.Resolution;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.TransactionId;
@@ -23,6 +25,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
@@ -156,6 +159,62 @@ final class Outbox {
             .build(),
         List.of(entry));
     unresolved = newUnresolved;
+  }
+
+  /** See {@link SyncState#addErasureCandidates}. */
+  long addErasureCandidates(
+      long firstSequence,
+      int maxBytes,
+      Predicate<Transaction> isCandidate,
+      ErasureState.Builder erasures) {
+    long sequence = firstSequence;
+    long byteCount = 0;
+    for (List<OutboxEntry> page = store.readEntries(sequence, SCAN_PAGE_SIZE);
+        !page.isEmpty();
+        page = store.readEntries(sequence, SCAN_PAGE_SIZE)) {
+      for (OutboxEntry entry : page) {
+        if (isCandidate.test(entry.transaction())) {
+          byteCount += entry.transaction().getSerializedSize();
+          if (byteCount > maxBytes && erasures.getRecordsCount() > 0) {
+            return sequence;
+          }
+          erasures.addRecords(toRecord(entry));
+        }
+        sequence = entry.sequence() + 1;
+      }
+    }
+    return sequence;
+  }
+
+  private OutboxRecord.Builder toRecord(OutboxEntry entry) {
+    OutboxRecord.Builder record = OutboxRecord.newBuilder().setTransaction(entry.transaction());
+    Verdict verdict = entry.verdict();
+    if (verdict != null
+        && verdict.getStatus() != VerdictStatus.COMMITTED
+        && !unresolved.containsKey(entry.sequence())) {
+      record.setIsResolved(true);
+    }
+    return verdict == null ? record : record.setVerdict(verdict);
+  }
+
+  /** Replaces the entries that have the IDs of {@code records}. */
+  void replaceRedacted(List<OutboxRecord> records) {
+    List<OutboxEntry> entries = new ArrayList<>();
+    for (OutboxRecord record : records) {
+      OutboxEntry entry = store.findEntry(record.getTransaction().getId().getNonce());
+      if (entry != null) {
+        entries.add(
+            new OutboxEntry(
+                entry.sequence(),
+                record.getTransaction(),
+                record.hasVerdict() ? record.getVerdict() : entry.verdict()));
+      }
+    }
+    store.writeEntries(store.readState(), entries);
+    for (OutboxEntry entry : entries) {
+      List.of(uncovered, pending, unresolved)
+          .forEach(cached -> cached.replace(entry.sequence(), entry));
+    }
   }
 
   /**

@@ -74,6 +74,12 @@ final class OutboxRecovery {
             || outbox.getUnresolved().stream().anyMatch(OutboxRecovery::isEmptyPlaceholder));
   }
 
+  /** Returns whether the operations of a placeholder are still missing, even of a dismissed one. */
+  boolean hasLostWork() {
+    return store.readState().getLostNoncesMap().values().stream().anyMatch(nonce -> nonce != 0)
+        || outbox.getUnresolved().stream().anyMatch(OutboxRecovery::isEmptyPlaceholder);
+  }
+
   /** After a failure of the store, it stays due. */
   void tryRecoverEntries() {
     try {

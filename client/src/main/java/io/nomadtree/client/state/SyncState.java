@@ -12,12 +12,15 @@ import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.core.Scope;
 import io.nomadtree.core.TreePaths;
 import io.nomadtree.protocol.Claim;
+import io.nomadtree.protocol.ErasureState;
 import io.nomadtree.protocol.ErrorCode;
+import io.nomadtree.protocol.OutboxRecord;
 import io.nomadtree.protocol.Resolution;
 import io.nomadtree.protocol.RuleSet;
 import io.nomadtree.protocol.Subscription;
 import io.nomadtree.protocol.SyncEnd;
 import io.nomadtree.protocol.SyncRequest;
+import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.Verdict;
 import io.nomadtree.protocol.VerdictStatus;
 import java.util.ArrayList;
@@ -26,6 +29,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 
 /**
@@ -147,6 +151,7 @@ public final class SyncState {
             .addAllSubscriptions(state.getSubscriptionsList())
             .setCursor(state.getCursor())
             .setRulesDigest(state.getRules().getDigest())
+            .setErasures(ErasureState.newBuilder().setRevision(state.getErasureRevision()))
             .setResumeToken(state.getResumeToken());
     Epochs.setPosition(request, state, outbox);
     outbox.getUnresolved().stream()
@@ -200,6 +205,58 @@ public final class SyncState {
       local.changeListeners.publish(ChangeCause.RETRY_QUEUED);
     }
     return wasDue && getPendingCount() > 0;
+  }
+
+  /** Returns whether a page that a rewrite of the files would destroy can hold an unsent order. */
+  public boolean canRecoverLostWork() {
+    return local.runLocked(outbox.recovery::hasLostWork);
+  }
+
+  /**
+   * Adds the entries from {@code firstSequence} on that pass {@code isCandidate}, until they exceed
+   * {@code maxBytes}. Returns the sequence number to continue with.
+   */
+  public long addErasureCandidates(
+      long firstSequence,
+      int maxBytes,
+      Predicate<Transaction> isCandidate,
+      ErasureState.Builder erasures) {
+    return local.runLocked(
+        () -> outbox.addErasureCandidates(firstSequence, maxBytes, isCandidate, erasures));
+  }
+
+  /** Returns a request that uploads and downloads nothing else. */
+  public SyncRequest createErasureRequest(ErasureState.Builder erasures) {
+    DeviceState state = getState();
+    return SyncRequest.newBuilder()
+        .setProtocolVersion(Limits.PROTOCOL_VERSION)
+        .setHomeKey(state.getHomeKey())
+        .setEpoch(state.getEpoch())
+        .setSkipDownload(true)
+        .setErasures(erasures.setRevision(state.getErasureRevision()))
+        .build();
+  }
+
+  public void storeRedacted(List<OutboxRecord> records) {
+    if (records.isEmpty()) {
+      return;
+    }
+    local.runExclusive(
+        () -> {
+          outbox.replaceRedacted(records);
+          local.invalidateView();
+        });
+    local.changeListeners.publish(ChangeCause.VERDICTS_RECEIVED);
+  }
+
+  /** Removes all replaced data from the store's files, and then records {@code erasureRevision}. */
+  public void purgeFiles(long erasureRevision) {
+    local.runExclusive(
+        () -> {
+          local.invalidateView();
+          store.purgeFiles();
+          selected.updateState(state -> state.setErasureRevision(erasureRevision));
+        });
   }
 
   /** Schedules all retained transactions for upload, and returns whether there are any. */

@@ -55,6 +55,12 @@ public interface DeviceStore extends Replica, AutoCloseable {
   }
 
   /**
+   * Rewrites the files, so that none keeps data that has been replaced or deleted. The SDK calls it
+   * after an erasure. A store that has files must override it.
+   */
+  default void purgeFiles() {}
+
+  /**
    * Clears the state's cursor if the replica is damaged, so that the next download replaces it. The
    * SDK calls it before each download.
    */

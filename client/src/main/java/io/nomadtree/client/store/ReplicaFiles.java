@@ -143,8 +143,7 @@ final class ReplicaFiles implements AutoCloseable {
           main.update("CREATE TABLE staged_chunks (id INTEGER PRIMARY KEY)");
           recordNumber(number);
         });
-    main.update("VACUUM");
-    main.trimLog();
+    main.purgeFile();
     main.update("DROP TABLE staged_chunks");
   }
 

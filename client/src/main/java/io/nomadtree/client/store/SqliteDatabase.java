@@ -92,6 +92,15 @@ final class SqliteDatabase implements AutoCloseable {
     hasCommitInDoubt = false;
   }
 
+  /** Rewrites the file without its free space, and empties the log. */
+  void purgeFile() {
+    try {
+      update("VACUUM");
+    } finally {
+      trimLog();
+    }
+  }
+
   boolean hasCommitInDoubt() {
     return hasCommitInDoubt;
   }

@@ -77,6 +77,24 @@ final class SqliteIndexes {
     loadedIndexes.clear();
   }
 
+  /** A snapshot has the former values of the children that have changed since. */
+  void deleteAll(SqliteDatabase database) {
+    clear();
+    if (hasSchema(database)) {
+      database.runTransaction(
+          () -> {
+            database.update("DELETE FROM child_indexes");
+            database.update("DELETE FROM index_changes");
+          });
+    }
+  }
+
+  private static boolean hasSchema(SqliteDatabase database) {
+    return !database
+        .query("SELECT 1 FROM sqlite_schema WHERE name = 'child_indexes'", row -> 1)
+        .isEmpty();
+  }
+
   private static Loaded loadIndex(SqliteDatabase database, Definition definition) {
     if (!isStored(database, definition)) {
       return buildIndex(database, definition);
@@ -94,10 +112,7 @@ final class SqliteIndexes {
 
   private static boolean isStored(SqliteDatabase database, Definition definition) {
     String sql = "SELECT 1 FROM child_indexes WHERE name = ?";
-    return !database
-            .query("SELECT 1 FROM sqlite_schema WHERE name = 'child_indexes'", row -> 1)
-            .isEmpty()
-        && !database.query(sql, row -> 1, definition.formatName()).isEmpty();
+    return hasSchema(database) && !database.query(sql, row -> 1, definition.formatName()).isEmpty();
   }
 
   private static Loaded buildIndex(SqliteDatabase database, Definition definition) {

@@ -131,19 +131,19 @@ final class SqliteOutbox {
 
   /**
    * Adds {@code entries}. Of one that exists, it replaces only the verdict, unless it is a
-   * placeholder.
+   * placeholder or redacted.
    */
   void writeEntries(List<OutboxEntry> entries) {
     database.updateAll(
         "INSERT INTO outbox VALUES (?, ?, NULL, ?) "
-            + "ON CONFLICT (sequence) DO UPDATE SET payload = excluded.payload WHERE ?",
+            + "ON CONFLICT (sequence) DO UPDATE SET payload = excluded.payload, verdict = NULL WHERE ?",
         entries,
         entry ->
             new Object[] {
               entry.sequence(),
               entry.transaction().getId().getNonce(),
               Checksums.encodeValue(entry.sequence(), entry.transaction().toByteArray()),
-              Placeholders.isPlaceholder(entry.transaction())
+              Placeholders.lacksContent(entry.transaction())
             });
     for (OutboxEntry entry : entries) {
       Verdict verdict = entry.verdict();

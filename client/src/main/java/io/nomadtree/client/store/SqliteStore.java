@@ -378,6 +378,17 @@ public final class SqliteStore implements DeviceStore {
   }
 
   @Override
+  public void purgeFiles() {
+    replicas.deleteOtherFiles();
+    SqliteDatabase database = replicas.findDatabase();
+    if (database != null) {
+      indexes.deleteAll(database);
+      database.purgeFile();
+    }
+    main.purgeFile();
+  }
+
+  @Override
   public void close() {
     try (mainPages;
         main;

@@ -58,6 +58,7 @@ public final class SyncSession {
   private final Failover failover;
   private final List<Verdict> verdicts = new ArrayList<>();
   private final ChunkAssembler assembler = new ChunkAssembler();
+  private final ErasureExchange erasure;
   private LinkEstimator link = new LinkEstimator(LinkEstimate.getDefaultInstance());
   private @Nullable LinkEstimate storedEstimate;
   private @Nullable SyncStream stream;
@@ -77,6 +78,7 @@ public final class SyncSession {
     this.mode = mode;
     this.state = state;
     this.failover = failover;
+    erasure = new ErasureExchange(state);
   }
 
   /** Returns the next request, or null if the sync is complete or its timeout has expired. */
@@ -90,6 +92,10 @@ public final class SyncSession {
     }
     if (state.selectSubject(tokenNumber, call.token())) {
       requiredSequence = -1;
+      erasure.stop();
+    }
+    if (erasure.isRunning()) {
+      return createErasureRequest(call);
     }
     if (mode == Mode.UPLOAD_AND_DOWNLOAD) {
       state.verifyReplica();
@@ -131,6 +137,17 @@ public final class SyncSession {
         call.withUploadMillis(link.getUploadMillis(request.getSerializedSize())), request);
   }
 
+  private @Nullable Request createErasureRequest(Call call) {
+    SyncRequest request = erasure.createRequest(link.getUploadBytes());
+    if (request == null) {
+      isComplete = true;
+      return null;
+    }
+    stream = new SyncStream(request, List.of(), state, verdicts::addAll);
+    return new Request(
+        call.withUploadMillis(link.getUploadMillis(request.getSerializedSize())), request);
+  }
+
   public void onRegistered(RegisterResponse response) {
     if (response.getHomeKey() == 0) {
       throw new NomadtreeException(ErrorCode.INTERNAL, "the server proposed home key 0");
@@ -153,6 +170,13 @@ public final class SyncSession {
     if (current.hasEnded() || !current.processFrame(assembled)) {
       return;
     }
+    if (erasure.isRunning()) {
+      erasure.processReply(assembled.getEnd());
+      isComplete = !erasure.isRunning();
+      failover.recordProgress();
+      failover.recordReplyEnd();
+      return;
+    }
     failover.recordProgress();
     link.recordProgress();
     isComplete =
@@ -166,6 +190,9 @@ public final class SyncSession {
         isComplete = false;
       }
     }
+    if (isComplete && erasure.tryBegin(current.request, assembled.getEnd())) {
+      isComplete = false;
+    }
     if (current.hasEnded()) {
       failover.recordReplyEnd();
       link.recordReplyEnd(isComplete);
@@ -174,7 +201,9 @@ public final class SyncSession {
 
   /** Returns the milliseconds to wait before the next request. */
   public long onReplyEnd() {
-    return stream == null ? 0 : onFailure(new EOFException("the reply has no end frame"));
+    return stream == null || stream.hasEnded()
+        ? 0
+        : onFailure(new EOFException("the reply has no end frame"));
   }
 
   /**
@@ -184,6 +213,11 @@ public final class SyncSession {
    * @param failure an {@link IOException} or a {@link NomadtreeException}
    */
   public long onFailure(Exception failure) {
+    if (erasure.isRunning() && stream != null && !stream.hasEnded()) {
+      erasure.stop();
+      isComplete = true;
+      return 0;
+    }
     SyncStream current = stream;
     if (current != null && isRevocation(failure) && current.hasAllVerdicts()) {
       // The office reviews a revoked subject's work, so all of it is uploaded before the erasure.

@@ -25,14 +25,17 @@ record ArchivePruner(ObjectStore store, Executor executor) {
   /** A directory of a base, with its descriptor unless that is missing or damaged. */
   private record Attempt(String directory, Optional<BaseBackup> base) {}
 
-  /** A restore to {@code expiredTimestamp} and to any later cut remains possible. */
-  CompletableFuture<Void> pruneArchive(Epochs epochs, long expiredTimestamp) {
+  /**
+   * A restore to {@code expiredTimestamp} and to any later cut remains possible. Yields the
+   * timestamp at which the oldest remaining base begins, or 0 if no base has expired.
+   */
+  CompletableFuture<Long> pruneArchive(Epochs epochs, long expiredTimestamp) {
     return listAttempts(epochs.getCurrent())
         .thenCompose(
             attempts -> {
               List<BaseBackup> bases = listBases(attempts);
               if (bases.size() < 2) {
-                return CompletableFuture.completedFuture(null);
+                return CompletableFuture.completedFuture(0L);
               }
               long keptFrom = Math.min(expiredTimestamp, bases.get(1).getEndTimestamp());
               return deleteAttemptsBefore(
@@ -43,7 +46,7 @@ record ArchivePruner(ObjectStore store, Executor executor) {
             });
   }
 
-  private CompletableFuture<Void> pruneBefore(List<Integer> epochs, long keptFrom) {
+  private CompletableFuture<Long> pruneBefore(List<Integer> epochs, long keptFrom) {
     List<Attempt> attempts = new ArrayList<>();
     return runInOrder(epochs, epoch -> listAttempts(epoch).thenAccept(attempts::addAll))
         .thenCompose(
@@ -55,8 +58,9 @@ record ArchivePruner(ObjectStore store, Executor executor) {
                         oldest ->
                             runInOrder(epochs, epoch -> deleteEpochIfBefore(epoch, oldest))
                                 .thenCompose(_ -> deleteAttemptsBefore(oldest, attempts))
-                                .thenCompose(_ -> deleteLogBefore(oldest.getStart())))
-                    .orElseGet(() -> CompletableFuture.completedFuture(null)));
+                                .thenCompose(_ -> deleteLogBefore(oldest.getStart()))
+                                .thenApply(_ -> oldest.getStart().getTimestamp()))
+                    .orElseGet(() -> CompletableFuture.completedFuture(0L)));
   }
 
   /** Deletes those of {@code attempts} that precede {@code kept} in its epoch. */

@@ -8,10 +8,12 @@ import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.server.archive.ArchiveNames;
 import io.nomadtree.server.download.ClusterClock;
 import io.nomadtree.server.download.ReadServices;
+import io.nomadtree.server.erasure.ErasureCalls;
 import io.nomadtree.server.objectstore.ObjectStore;
 import io.nomadtree.server.proto.BackupRequest;
 import io.nomadtree.server.proto.BackupResponse;
 import io.nomadtree.server.proto.BackupUpdate;
+import io.nomadtree.server.proto.ErasureRequest;
 import io.nomadtree.server.proto.InspectionRequest;
 import io.nomadtree.server.proto.ReadBackupPage;
 import io.nomadtree.server.proto.ShardEntry;
@@ -25,6 +27,8 @@ import io.nomadtree.server.shard.Epochs;
 import io.nomadtree.server.shard.Leadership;
 import io.nomadtree.server.shard.ReadGate;
 import io.nomadtree.server.shard.ShardState;
+import io.nomadtree.server.storage.KeySpace;
+import io.nomadtree.server.storage.RangeCursor;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -77,6 +81,9 @@ public final class BackupService {
     if (request.hasReplayPage()) {
       return TailUpload.replayChunk(router, request);
     }
+    if (request.hasRestoreErasure() || request.hasApplyErasures()) {
+      return routeErasures(router, request);
+    }
     if (request.hasBeginBackup()) {
       return ensureIdempotencySecret(router, request.getBeginBackup())
           .thenCompose(_ -> callOwner(router, request.toBuilder().setReadState(true).build()));
@@ -96,6 +103,22 @@ public final class BackupService {
                     ? HorizonPlanner.publishBackups(router, response.getEpochState(), 0)
                         .thenApply(_ -> response)
                     : CompletableFuture.completedFuture(response));
+  }
+
+  private static CompletableFuture<BackupResponse> routeErasures(
+      ShardRouter router, BackupRequest request) {
+    ErasureRequest.Builder step =
+        request.hasRestoreErasure()
+            ? ErasureRequest.newBuilder().setRestoreDocument(request.getRestoreErasure())
+            : ErasureRequest.newBuilder().setApplyAfterRestore(request.getApplyErasures());
+    return new ErasureCalls(router)
+        .callRoot(step)
+        .thenApply(
+            response ->
+                BackupResponse.newBuilder()
+                    .setFormatVersion(BackupFormat.VERSION)
+                    .setHasErasures(!response.getIsDone())
+                    .build());
   }
 
   static CompletableFuture<BackupResponse> callOwner(ShardRouter router, BackupRequest request) {
@@ -169,7 +192,9 @@ public final class BackupService {
     }
     return switch (request.getActionCase()) {
       case UPDATE -> acknowledge(applyUpdate(request.getUpdate()));
-      case READ_STATE -> CompletableFuture.completedFuture(BackupResponse.newBuilder());
+      case READ_STATE ->
+          CompletableFuture.completedFuture(
+              BackupResponse.newBuilder().setHasErasures(hasErasures()));
       case READ_PAGE ->
           readPage(request, range)
               .thenComposeAsync(
@@ -195,9 +220,16 @@ public final class BackupService {
                   request.getLostCeiling(),
                   request.getAwaitsTail()));
       case OPEN -> acknowledge(restorer.openShard());
-      case BEGIN_BACKUP, REPLAY_PAGE, ACTION_NOT_SET ->
+      case BEGIN_BACKUP, REPLAY_PAGE, RESTORE_ERASURE, APPLY_ERASURES, ACTION_NOT_SET ->
           throw new NomadtreeException(ErrorCode.MALFORMED, "the backup request has no action");
     };
+  }
+
+  private boolean hasErasures() {
+    try (RangeCursor cursor = new RangeCursor(state.getStore())) {
+      cursor.seek(KeySpace.ERASURES.getPrefix());
+      return cursor.isWithin(KeySpace.ERASURES.getPrefix());
+    }
   }
 
   private CompletableFuture<?> seal(BackupRequest request) {

@@ -3,6 +3,7 @@ package io.nomadtree.server.backup;
 import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.core.Timestamps;
 import io.nomadtree.server.archive.ArchiveSettings;
+import io.nomadtree.server.erasure.ErasureArchive;
 import io.nomadtree.server.objectstore.ObjectStore;
 import io.nomadtree.server.proto.ArchiveManifest;
 import io.nomadtree.server.proto.BackupRequest;
@@ -21,6 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,7 +31,7 @@ import org.slf4j.LoggerFactory;
  * whose successor repeats an unfinished base. Each shard writes its own pages to the store.
  * Confined to the shard's scheduler.
  */
-public final class BaseScheduler {
+public final class BaseScheduler implements ErasureArchive {
   private static final Logger LOGGER = LoggerFactory.getLogger(BaseScheduler.class);
   private static final long POLL_MILLIS = 1000;
 
@@ -46,6 +48,8 @@ public final class BaseScheduler {
   private final BooleanSupplier awaitsRestore;
   private long heldTimestamp = Long.MAX_VALUE;
   private String lastError = "";
+  private long retainedFrom;
+  private long expiredThrough;
 
   /** {@code roundRunner} yields the manifest of a round that begins after its call. */
   public BaseScheduler(
@@ -64,6 +68,25 @@ public final class BaseScheduler {
   /** Lowers a planned retention horizon to what the base in progress needs. */
   public long limitHorizon(long horizon) {
     return Math.min(horizon, heldTimestamp);
+  }
+
+  @Override
+  public @Nullable ObjectStore findStore() {
+    return settings.store();
+  }
+
+  @Override
+  public long getRetainedFrom() {
+    return retainedFrom;
+  }
+
+  @Override
+  public void expireThrough(long timestamp) {
+    expiredThrough = Math.max(expiredThrough, timestamp);
+  }
+
+  private boolean isExpiring() {
+    return expiredThrough != 0 && retainedFrom <= expiredThrough;
   }
 
   /** Has no effect without an archive. */
@@ -107,6 +130,7 @@ public final class BaseScheduler {
     }
     long lastBackup = leadership.getState().getEpochs().getState().getLastBackup();
     return lastBackup == 0
+        || isExpiring()
         || lastBackup < leadership.getState().getArchiveQueue().getState().getCompleteAfter()
         || time.estimateUnixMillis() - time.getDateMillis(lastBackup)
             >= settings.baseInterval().toMillis();
@@ -204,7 +228,9 @@ public final class BaseScheduler {
     long expiredTimestamp =
         time.getTimeline().toTimestamp(time.estimateUnixMillis() - settings.retention().toMillis());
     return new ArchivePruner(getStore(), leadership)
-        .pruneArchive(leadership.getState().getEpochs(), expiredTimestamp);
+        .pruneArchive(
+            leadership.getState().getEpochs(), isExpiring() ? Long.MAX_VALUE : expiredTimestamp)
+        .thenAcceptAsync(oldest -> retainedFrom = Math.max(retainedFrom, oldest), leadership);
   }
 
   private ObjectStore getStore() {

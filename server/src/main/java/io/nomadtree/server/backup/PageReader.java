@@ -105,6 +105,9 @@ public final class PageReader {
               Span.ofPrefix(
                   ShardKeys.getRulesPrefix(),
                   (key, value) -> page.addRecords(createRecord(key, value))),
+              // An erasure is never deleted, so its nodes are read second.
+              Span.ofPrefix(KeySpace.ERASURES.getPrefix(), this::copyErasure),
+              Span.ofPrefix(KeySpace.ERASED_NODES.getPrefix(), this::copyErasure),
               Span.ofPrefix(ShardKeys.getConsumerPrefix(), this::copyRootRecord),
               Span.ofPrefix(KeySpace.INDEX_CATALOG.getPrefix(), this::copyRootRecord),
               Span.ofPrefix(ShardKeys.getIdempotencySecretKey(), this::copyRootRecord),
@@ -159,6 +162,13 @@ public final class PageReader {
 
   private void copyRootRecord(byte[] key, byte[] value) {
     page.addRecords(createRecord(key, value).setPlacementKey(NodeId.ROOT.placementKey()));
+  }
+
+  /** The root's shard gives the other shards their copies. */
+  private void copyErasure(byte[] key, byte[] value) {
+    if (range.contains(NodeId.ROOT.placementKey())) {
+      copyRootRecord(key, value);
+    }
   }
 
   private void copyDevice(byte[] key, byte[] value) {

@@ -5,6 +5,7 @@ import io.nomadtree.protocol.Claim;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.Verdict;
 import io.nomadtree.protocol.VerdictStatus;
+import io.nomadtree.server.erasure.ErasureService;
 import io.nomadtree.server.proto.BackupRequest;
 import io.nomadtree.server.proto.BackupResponse;
 import io.nomadtree.server.proto.GrantSet;
@@ -28,6 +29,7 @@ public final class TailUpload {
     return switch (request.getKindCase()) {
       case UPLOAD -> request.getUpload().getIsExactOrder();
       case PREPARE, FINISH, RESOLVE, HEADERS, LEASE -> true;
+      case ERASURE -> ErasureService.isPartOfRestore(request.getErasure());
       default -> request.getInspection().hasSources();
     };
   }

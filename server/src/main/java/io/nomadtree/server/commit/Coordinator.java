@@ -229,6 +229,14 @@ public final class Coordinator {
     return result;
   }
 
+  /** Completes once the uploads that are queued or running now have ended. */
+  public CompletableFuture<?> awaitQueuedUploads() {
+    return Futures.collect(
+        List.copyOf(queuesByHomeKey.keySet()).stream()
+            .map(key -> runBetweenUploads(key, () -> CompletableFuture.completedFuture(null)))
+            .toList());
+  }
+
   private void enqueue(long homeKey, Supplier<CompletableFuture<?>> task) {
     Deque<Runnable> queue = queuesByHomeKey.computeIfAbsent(homeKey, _ -> new ArrayDeque<>(1));
     Runnable next =

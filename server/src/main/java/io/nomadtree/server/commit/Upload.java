@@ -113,11 +113,14 @@ record Upload(
     return getAuthorVerdict(stored.getVerdict(), stored.getConflictHidden());
   }
 
-  /** Returns whether one of the two is the placeholder of the other, from the same store. */
+  /**
+   * Returns whether one of the two is the placeholder or a redaction of the other, from the same
+   * store.
+   */
   private static boolean isPlaceholderMatch(
       StoredTransaction stored, Transaction sent, UploadContext context) {
     Transaction original = TransactionHeads.parseHead(stored);
-    return (Placeholders.isPlaceholder(sent) || Placeholders.isPlaceholder(original))
+    return (Placeholders.lacksContent(sent) || Placeholders.lacksContent(original))
         && (stored.getAuthor().equals(context.request().getSubject())
             || (sent.getStoreSecret() != 0 && sent.getStoreSecret() == original.getStoreSecret()));
   }

@@ -184,6 +184,9 @@ record UploadContext(
         || Math.abs(currentTimestamp - updated.getSyncedAt()) >= SYNC_TIME_RESOLUTION) {
       updated.setSyncedAt(currentTimestamp);
     }
+    if (request.hasErasures()) {
+      updated.setErasureRevision(request.getErasures().getRevision());
+    }
     // Only the last upload of a sync needs a pin.
     if (request.getNeedsPin() && epochs.isRestored()) {
       updated.setResentEpoch(epochs.getCurrent());

@@ -100,7 +100,9 @@ public final class NodeJson {
 
   /** Parses the keys {@code node}, {@code at} and {@code depth}, or else {@code pageToken}. */
   public static ReadRequest.Builder parseReadRequest(Arguments request) {
-    ReadRequest.Builder read = ReadRequest.newBuilder();
+    ReadRequest.Builder read =
+        ReadRequest.newBuilder()
+            .setMarksErasures(request.hasValue("pageToken") || !request.isLatest("at"));
     if (request.hasValue("pageToken")) {
       return read.setPageToken(parsePageToken(request.getText("pageToken")));
     }
@@ -144,9 +146,12 @@ public final class NodeJson {
   }
 
   private static ObjectNode formatNode(Node node, boolean hasDetails) {
-    return formatHeader(
-            NodeId.of(node.getId()), node.getName(), node.getValidFrom(), node.getValidTo())
-        .set("fields", formatFields(getFields(node), hasDetails));
+    ObjectNode json =
+        formatHeader(
+            NodeId.of(node.getId()), node.getName(), node.getValidFrom(), node.getValidTo());
+    json.set("fields", formatFields(getFields(node), hasDetails));
+    node.getErasedFieldsList().forEach(name -> json.withArrayProperty("erasedFields").add(name));
+    return node.getIsErased() ? json.put("erased", true) : json;
   }
 
   public static ByteString parsePageToken(String token) {

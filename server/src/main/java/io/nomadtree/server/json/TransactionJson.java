@@ -51,10 +51,12 @@ public final class TransactionJson {
   }
 
   public static ObjectNode formatMetadata(Metadata metadata) {
-    return Json.createObject()
-        .put("label", formatOptional(metadata.getLabel()))
-        .put("businessKey", formatOptional(metadata.getBusinessKey()))
-        .put("deviceTimeMillis", metadata.getDeviceTimeMillis());
+    ObjectNode json =
+        Json.createObject()
+            .put("label", formatOptional(metadata.getLabel()))
+            .put("businessKey", formatOptional(metadata.getBusinessKey()))
+            .put("deviceTimeMillis", metadata.getDeviceTimeMillis());
+    return metadata.getIsRedacted() ? json.put("redacted", true) : json;
   }
 
   public static @Nullable String formatKind(OperationKind kind) {

@@ -23,7 +23,8 @@ final class ChannelDispatcher {
           Channel.CLOCK,
           Channel.RELAY,
           Channel.TOKEN_ENDINGS,
-          Channel.NOTICES);
+          Channel.NOTICES,
+          Channel.PURGE);
 
   private static final Logger LOGGER = LoggerFactory.getLogger(ChannelDispatcher.class);
 

@@ -63,6 +63,13 @@ public final class BackOffice {
         createGatedEndpoint(
             "POST /v1/rules/set",
             (cluster, request) -> RuleRequests.setRules(cluster, request, idempotencyKeys)),
+        createEndpoint("GET /v1/erasures", ErasureRequests::listErasures),
+        createEndpoint("GET /v1/erasures/report", ErasureRequests::readReport),
+        createEndpoint("GET /v1/erasures/export", ErasureRequests::exportErasure),
+        createEndpoint(
+            "POST /v1/erasures/create",
+            (cluster, request) -> ErasureRequests.erase(cluster, request, idempotencyKeys)),
+        createEndpoint("POST /v1/erasures/expire-archive", ErasureRequests::expireArchive),
         createEndpoint("GET /v1/transactions", TransactionListing::listTransactions),
         createGatedEndpoint(
             "POST /v1/revert",

@@ -152,6 +152,7 @@ final class TreeRequests {
             .put("path", lastPath.format())
             .put("horizon", ValueJson.formatTimestamp(history.getHorizon()))
             .putNull("nextTo");
+    ErasureRequests.addMarks(cluster, node, reply);
     ArrayNode versions = reply.putArray("versions");
     Map<TransactionId, TransactionId> firstAttempts =
         cluster.findFirstAttempts(

@@ -197,6 +197,12 @@ final class ActiveReplica {
     applier.truncateLog(supervisor == null ? Long.MAX_VALUE : supervisor.getNeededIndex());
   }
 
+  /** See {@link LogApplier#truncateLogThrough}. It spares what a responsive follower lacks. */
+  boolean truncateLogThrough(long index) {
+    return (supervisor == null || supervisor.getNeededIndex() > index)
+        && applier.truncateLogThrough(index);
+  }
+
   private void tickDriver(RaftDriver raft) {
     quietTickCount = Math.min(quietTickCount + 1, QUIET_TICK_COUNT);
     if (quietTickCount == QUIET_TICK_COUNT && raft.getLeaderTerm() != 0 && canLeaderIdle()) {

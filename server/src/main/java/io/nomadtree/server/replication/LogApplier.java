@@ -107,6 +107,22 @@ final class LogApplier {
     }
   }
 
+  /**
+   * Deletes the entries up to the applied {@code index} whatever the retention, or starts the flush
+   * that must precede that. Returns whether they are gone.
+   */
+  boolean truncateLogThrough(long index) {
+    if (index > flushedIndex) {
+      startFlush();
+      return false;
+    }
+    if (index > log.getBase().getIndex()) {
+      segmentEndIndexes.removeIf(endIndex -> endIndex <= index);
+      log.truncatePrefix(log.readPosition(index));
+    }
+    return true;
+  }
+
   private void startFlush() {
     if (!isFlushing) {
       isFlushing = true;

@@ -10,14 +10,17 @@ import io.nomadtree.server.replication.proto.ReplicaMessage;
 import io.nomadtree.server.runtime.Environment;
 import io.nomadtree.server.runtime.Scheduler;
 import io.nomadtree.server.runtime.Transport;
+import io.nomadtree.server.storage.KeyValueStore;
 import io.nomadtree.server.storage.StorageEngine;
 import io.nomadtree.server.storage.SyncMarker;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -135,6 +138,17 @@ public final class RaftReplication implements Replication {
   /** Returns whether a peer seems to have failed. Only repeated calls can find that out. */
   public boolean watchPeer(int peerNodeId) {
     return peerNodeId != nodeId && failureDetector.watchNode(peerNodeId);
+  }
+
+  @Override
+  public List<String> listStoreNames() {
+    return StateStoreFactory.listStoreNames(engine);
+  }
+
+  @Override
+  public CompletableFuture<Void> purgeFiles(BiPredicate<Integer, KeyValueStore> isReady) {
+    return new FilePurger(engine, sharedLog, environment.getBulkPool())
+        .purgeFiles(new TreeMap<>(replicasByGroupId), isReady);
   }
 
   /** Returns how long recent log writes took to become durable. */

@@ -11,10 +11,13 @@ import io.nomadtree.server.replication.proto.ReplicaMessage;
 import io.nomadtree.server.replication.proto.SnapshotChunk;
 import io.nomadtree.server.runtime.Scheduler;
 import io.nomadtree.server.storage.CorruptionException;
+import io.nomadtree.server.storage.KeyValueStore;
 import io.nomadtree.server.storage.StorageEngine;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -199,6 +202,31 @@ final class Replica implements ReplicatedLog {
                   LongStream.rangeClosed(current.getAppliedIndex() + 1, log.getDurableIndex())
                       .mapToObj(index -> log.readEntry(index).getPayload())
                       .toList()));
+    }
+  }
+
+  /** Yields the current state store, or an empty result unless it passes {@code isReady}. */
+  CompletableFuture<Optional<StateStore>> findState(Predicate<KeyValueStore> isReady) {
+    return CompletableFuture.supplyAsync(
+        () -> Optional.ofNullable(state).filter(current -> isReady.test(current.getStore())),
+        scheduler);
+  }
+
+  /** Yields true once the entries that {@code expected} has applied by now are deleted. */
+  CompletableFuture<Boolean> deleteAppliedEntries(StateStore expected) {
+    CompletableFuture<Boolean> deleted = new CompletableFuture<>();
+    scheduler.execute(() -> deleteEntries(expected, expected.getAppliedIndex(), deleted));
+    return deleted;
+  }
+
+  private void deleteEntries(
+      StateStore expected, long lastIndex, CompletableFuture<Boolean> deleted) {
+    if (active == null || !expected.equals(state)) {
+      deleted.complete(false);
+    } else if (active.truncateLogThrough(lastIndex)) {
+      log.runWhenDurable(() -> deleted.complete(true));
+    } else {
+      scheduler.schedule(() -> deleteEntries(expected, lastIndex, deleted), ACTIVATION_POLL_MILLIS);
     }
   }
 

@@ -3,9 +3,11 @@ package io.nomadtree.server.replication;
 import io.nomadtree.server.replication.proto.GroupConfiguration;
 import io.nomadtree.server.replication.proto.GroupPlacement;
 import io.nomadtree.server.runtime.Scheduler;
+import io.nomadtree.server.storage.KeyValueStore;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiPredicate;
 import java.util.function.IntFunction;
 
 /** The Raft replicas of one node. All methods are thread-safe. */
@@ -51,4 +53,15 @@ public interface Replication {
 
   /** Returns the groups that have data on this node's disk. It blocks. */
   Set<Integer> listStoredGroupIds();
+
+  /** Returns the names of all state stores on this node's disk. It blocks. */
+  List<String> listStoreNames();
+
+  /**
+   * Removes from this node's files all that the applied entries have replaced or deleted, and those
+   * entries. It fails with {@code UNAVAILABLE} and the reason if it cannot do that now.
+   *
+   * @param isReady gets each group's ID and store, on the group's scheduler
+   */
+  CompletableFuture<Void> purgeFiles(BiPredicate<Integer, KeyValueStore> isReady);
 }

@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongPredicate;
@@ -234,6 +235,19 @@ final class SharedLog {
     if (pendingWrites.size() == 1) {
       writer.execute(this::commitPendingWrites);
     }
+  }
+
+  /** Completes once no file has a value that a write queued by now deletes. */
+  CompletableFuture<Void> purgeDeleted() {
+    CompletableFuture<Void> purged = new CompletableFuture<>();
+    write(
+        OptionalInt.empty(),
+        new WriteBatch(),
+        () -> {
+          store.purgeDeleted();
+          purged.complete(null);
+        });
+    return purged;
   }
 
   private synchronized List<PendingWrite> takePendingWrites() {

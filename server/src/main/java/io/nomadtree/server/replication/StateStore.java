@@ -38,6 +38,10 @@ final class StateStore {
     }
   }
 
+  String getName() {
+    return name;
+  }
+
   KeyValueStore getStore() {
     return store;
   }

@@ -34,10 +34,13 @@ final class StateStoreFactory {
     namePrefix = NAME_PREFIX + groupId + "-";
   }
 
+  static List<String> listStoreNames(StorageEngine engine) {
+    return engine.listStores().stream().filter(name -> name.startsWith(NAME_PREFIX)).toList();
+  }
+
   /** Returns the groups that have a store. */
   static Set<Integer> listGroupIds(StorageEngine engine) {
-    return engine.listStores().stream()
-        .filter(name -> name.startsWith(NAME_PREFIX))
+    return listStoreNames(engine).stream()
         .map(name -> Integer.valueOf(name.substring(NAME_PREFIX.length(), name.lastIndexOf('-'))))
         .collect(Collectors.toCollection(TreeSet::new));
   }

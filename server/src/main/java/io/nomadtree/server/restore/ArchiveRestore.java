@@ -5,13 +5,16 @@ import io.nomadtree.server.archive.ArchiveFormat;
 import io.nomadtree.server.archive.ArchiveNames;
 import io.nomadtree.server.archive.Manifests;
 import io.nomadtree.server.backup.BaseBackups;
+import io.nomadtree.server.erasure.ErasureArchive;
 import io.nomadtree.server.objectstore.ObjectStores;
 import io.nomadtree.server.proto.ArchiveManifest;
 import io.nomadtree.server.proto.ArchiveSeal;
 import io.nomadtree.server.proto.EpochState;
+import io.nomadtree.server.proto.ErasureDocument;
 import io.nomadtree.server.proto.StoredChunk;
 import io.nomadtree.server.shard.Epochs;
 import io.nomadtree.server.shard.TransactionStore;
+import io.nomadtree.server.storage.Messages;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -62,6 +65,11 @@ public final class ArchiveRestore {
 
   /** Loads the base and the log. The cluster serves nothing yet. */
   public void loadCut(RestorePlan plan, int maxPageBytes) {
+    for (String name : reader.listDirectory(ErasureArchive.DIRECTORY)) {
+      loader.addErasure(
+          reader.readObject(
+              name, (_, content) -> Messages.parse(ErasureDocument.parser(), content)));
+    }
     loader.beginRestore(
         EpochState.newBuilder()
             .addAllOrigins(plan.origins())

@@ -7,7 +7,9 @@ import io.nomadtree.server.backup.BackupClient;
 import io.nomadtree.server.backup.BackupFormat;
 import io.nomadtree.server.proto.BackupRecord;
 import io.nomadtree.server.proto.BackupRequest;
+import io.nomadtree.server.proto.BackupResponse;
 import io.nomadtree.server.proto.EpochState;
+import io.nomadtree.server.proto.ErasureDocument;
 import io.nomadtree.server.rpc.Futures;
 import io.nomadtree.server.rpc.KeyRange;
 import io.nomadtree.server.shard.Epochs;
@@ -37,6 +39,8 @@ public final class BackupLoader {
 
   private int epoch;
   private long logPageCount;
+  private long backupTimestamp;
+  private final List<ErasureDocument> erasures = new ArrayList<>();
 
   public BackupLoader(BackupClient client, Awaiter awaiter) {
     this.client = client;
@@ -89,6 +93,15 @@ public final class BackupLoader {
     }
     shards.forEach(shard -> rangesByFirstKey.put(shard.range().firstKey(), shard.range()));
     epoch = decided.getCurrent();
+    backupTimestamp =
+        proposed.getRestoredBase() != 0
+            ? proposed.getRestoredBase()
+            : decided.getRestoredTimestamp();
+  }
+
+  /** Has the cluster repeat an erasure before it serves, as it does those in the backup. */
+  public void addErasure(ErasureDocument erasure) {
+    erasures.add(erasure);
   }
 
   /** Sends a page of a backup. One for a single shard goes as it is, without a new compression. */
@@ -119,6 +132,43 @@ public final class BackupLoader {
 
   /** As {@link #finishRestore}. With {@code awaitsTail}, the shards serve only a tail's replay. */
   public Epochs finishCut(long horizon, long lostCeiling, boolean awaitsTail) {
+    if (erasures.isEmpty()
+        && !callRoot(BackupRequest.newBuilder().setReadState(true)).getHasErasures()) {
+      return finishLoading(horizon, lostCeiling, awaitsTail);
+    }
+    Epochs finished = finishLoading(horizon, lostCeiling, /* awaitsTail= */ true);
+    // The root's shard opens first, and only after the erasures.
+    if (finished.getState().getAwaitsTail()) {
+      applyErasures();
+    }
+    if (!awaitsTail) {
+      openCluster();
+    }
+    return finished;
+  }
+
+  /** Lets all shards serve, once they await only the tail. */
+  public void openCluster() {
+    awaiter.await(
+        client.callAllShards(
+            KeyRange.ALL, BackupRequest.newBuilder().setEpoch(epoch).setOpen(true)));
+  }
+
+  private void applyErasures() {
+    erasures.forEach(erasure -> callRoot(BackupRequest.newBuilder().setRestoreErasure(erasure)));
+    boolean isPending = true;
+    while (isPending) {
+      // The answer is delayed while erasures are pending.
+      isPending =
+          callRoot(BackupRequest.newBuilder().setApplyErasures(backupTimestamp)).getHasErasures();
+    }
+  }
+
+  private BackupResponse callRoot(BackupRequest.Builder request) {
+    return awaiter.await(client.callFirstShard(BackupClient.FIRST_KEY, request)).response();
+  }
+
+  private Epochs finishLoading(long horizon, long lostCeiling, boolean awaitsTail) {
     BackupRequest.Builder finish =
         BackupRequest.newBuilder()
             .setEpoch(epoch)

@@ -15,6 +15,7 @@ import io.nomadtree.server.storage.KeyBuilder;
 import io.nomadtree.server.storage.RangeCursor;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /**
  * Removes a shard's history below the horizon: the operations of committed transactions, and
@@ -30,6 +31,7 @@ public final class Pruner {
   private final TreePruner treePruner;
   private long prunedHorizon;
   private boolean isRunning;
+  private CompletableFuture<?> lastChunkUpdate = CompletableFuture.completedFuture(null);
 
   public Pruner(Leadership leadership, PartitionMaintainer maintainer) {
     this.leadership = leadership;
@@ -53,22 +55,40 @@ public final class Pruner {
     }
   }
 
+  /** Runs {@code update}, which reads and replaces stored chunks, while no other one runs. */
+  public <T> CompletableFuture<T> runChunkUpdate(Supplier<CompletableFuture<T>> update) {
+    CompletableFuture<T> result = lastChunkUpdate.thenComposeAsync(_ -> update.get(), leadership);
+    lastChunkUpdate = result.handle((_, _) -> null);
+    return result;
+  }
+
   private void continuePass(long horizon) {
     Futures.onComplete(
-        CompletableFuture.supplyAsync(
-            () -> removePayloads(horizon), leadership.getEnvironment().getBulkPool()),
+        runChunkUpdate(() -> pruneChunks(horizon)),
         leadership.getExecutor(),
-        writes -> {
-          if (writes.getPutKeysCount() + writes.getDeletedKeysCount() > 0) {
-            leadership.whenDone(
-                leadership.append(ShardEntry.newBuilder().setWrites(writes)),
-                () -> continuePass(horizon));
+        hasMore -> {
+          if (hasMore) {
+            continuePass(horizon);
           } else {
             prunedHorizon = horizon;
             isRunning = false;
           }
         },
         _ -> isRunning = false);
+  }
+
+  /** Yields false if nothing was left. */
+  private CompletableFuture<Boolean> pruneChunks(long horizon) {
+    return CompletableFuture.supplyAsync(
+            () -> removePayloads(horizon), leadership.getEnvironment().getBulkPool())
+        .thenComposeAsync(
+            writes ->
+                writes.getPutKeysCount() + writes.getDeletedKeysCount() == 0
+                    ? CompletableFuture.completedFuture(false)
+                    : leadership
+                        .append(ShardEntry.newBuilder().setWrites(writes))
+                        .thenApply(_ -> true),
+            leadership);
   }
 
   /** Continues after the last chunk that is pruned. No chunk is added below the horizon. */

@@ -67,6 +67,10 @@ public final class SourceCache {
     this.router = router;
   }
 
+  public void clear() {
+    partitions.clear();
+  }
+
   RuleTree.@Nullable Source find(NodeId node, String field, long timestamp) {
     Partition partition = partitions.get(node.placementKey());
     SourceVersion versions =

@@ -22,7 +22,8 @@ public interface Transport {
     CLOCK,
     RELAY,
     TOKEN_ENDINGS,
-    NOTICES
+    NOTICES,
+    PURGE
   }
 
   /** Called by the thread that reads all sockets, so it must not block. */

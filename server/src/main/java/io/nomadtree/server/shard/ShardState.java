@@ -17,6 +17,8 @@ import io.nomadtree.server.proto.ShardCounters;
 import io.nomadtree.server.proto.ShardEntry;
 import io.nomadtree.server.proto.ShardWrites;
 import io.nomadtree.server.proto.StoredRules;
+import io.nomadtree.server.redaction.RecordRedactor;
+import io.nomadtree.server.redaction.Redaction;
 import io.nomadtree.server.storage.KeySpace;
 import io.nomadtree.server.storage.KeyValueStore;
 import io.nomadtree.server.storage.Messages;
@@ -229,6 +231,16 @@ public final class ShardState {
     if (writes.hasLayoutState()) {
       batch.put(KeySpace.LAYOUT.getPrefix(), writes.getLayoutState().toByteString());
       tree = tree.reopen(counters.getClock(), writes.getLayoutState());
+    }
+    if (writes.hasRewrite()) {
+      Redaction redaction = new Redaction(writes.getRewrite().getDocument());
+      for (long placementKey : writes.getRewrite().getPlacementKeysList()) {
+        tree.rewriteRecords(
+            placementKey,
+            redaction.getThrough(),
+            new RecordRedactor(redaction)::redactRecord,
+            batch);
+      }
     }
     tree.apply(writes, batch);
     indexWriter.applyRecords(writes, batch);

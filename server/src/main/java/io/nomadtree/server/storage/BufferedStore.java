@@ -1,9 +1,11 @@
 package io.nomadtree.server.storage;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,6 +30,7 @@ final class BufferedStore implements KeyValueStore {
   }
 
   private static final Logger LOGGER = LoggerFactory.getLogger(BufferedStore.class);
+  private static final long PURGE_POLL_NANOS = 20_000_000;
 
   private final RocksStore files;
   private final WriteBufferBudget budget;
@@ -188,6 +191,21 @@ final class BufferedStore implements KeyValueStore {
   public void flush() {
     freezeBuffer();
     flushFrozenBuffers();
+  }
+
+  @Override
+  public CompletableFuture<Void> purgeFiles() {
+    return CompletableFuture.runAsync(
+        () -> {
+          flush();
+          List<Path> oldFiles = files.compactFiles();
+          while (oldFiles.stream().anyMatch(Files::exists)) {
+            files.checkUsable();
+            closeIdleCursors();
+            LockSupport.parkNanos(PURGE_POLL_NANOS);
+          }
+        },
+        Thread.ofPlatform().daemon().name("purge")::start);
   }
 
   /** Flushes, unless the store has failed. */

@@ -7,10 +7,12 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.nomadtree.server.runtime.DurableFiles;
 import io.nomadtree.server.runtime.NativeLibraries;
+import java.io.File;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -152,6 +154,26 @@ public final class FileStorageEngine implements StorageEngine, AutoCloseable {
     } catch (IOException e) {
       throw new StorageException("Cannot move " + storesDirectory.resolve(name) + ": " + e, e);
     }
+  }
+
+  @Override
+  public List<String> listQuarantinedFiles() {
+    List<String> paths = new ArrayList<>();
+    for (File store : listFiles(quarantineDirectory.toFile())) {
+      paths.add(store.toString());
+    }
+    for (File store : listFiles(storesDirectory.toFile())) {
+      for (File file : listFiles(store)) {
+        if (file.getName().endsWith(SegmentedLog.DAMAGED_SUFFIX)) {
+          paths.add(file.toString());
+        }
+      }
+    }
+    return paths;
+  }
+
+  private static File[] listFiles(File directory) {
+    return Objects.requireNonNullElse(directory.listFiles(), new File[0]);
   }
 
   public static int countQuarantinedStores(Path dataDirectory) {

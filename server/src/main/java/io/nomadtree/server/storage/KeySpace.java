@@ -68,6 +68,9 @@ public enum KeySpace {
   /** A backup reads them to copy {@link #RESOLUTIONS} as they were at its timestamp. */
   REPLACED_RESOLUTIONS(55, BY_RANGE, OMITTED, NO_VALUES),
   READ_LEASES(60, KEPT, OMITTED, NO_VALUES),
+  ERASURES(70, KEPT, COPIED, NO_VALUES),
+  ERASED_NODES(71, KEPT, COPIED, NO_VALUES),
+  PURGE_MARK(72, KEPT, OMITTED, NO_VALUES),
   /** The declared server indexes, on the root's shard. */
   INDEX_CATALOG(80, KEPT, COPIED, NO_VALUES),
   INDEX_STATE(81, KEPT, DERIVED, NO_VALUES),

@@ -1,5 +1,6 @@
 package io.nomadtree.server.storage;
 
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,6 +48,12 @@ public interface KeyValueStore extends AutoCloseable {
 
   /** Blocks until all earlier writes are durable. Any thread can call it. */
   void flush();
+
+  /**
+   * Completes once no file of the store has a value that an earlier write has replaced or deleted.
+   * It rewrites all files in the background, and then waits for the cursors on the old ones.
+   */
+  CompletableFuture<Void> purgeFiles();
 
   /** Waits for calls in progress on other threads. Later calls throw, also on open cursors. */
   @Override

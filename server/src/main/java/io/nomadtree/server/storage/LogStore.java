@@ -13,6 +13,12 @@ public interface LogStore extends AutoCloseable {
   /** Applies {@code batch} atomically, and blocks until it is durable. */
   void commit(WriteBatch batch);
 
+  /**
+   * Blocks until no file has a value that was replaced or deleted. Only the committing thread may
+   * call it, directly after a commit.
+   */
+  void purgeDeleted();
+
   /** Returns whether recovery has dropped a commit that had been durable, and none has followed. */
   boolean hasLostCommits();
 

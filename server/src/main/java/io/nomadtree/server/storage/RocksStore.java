@@ -4,12 +4,16 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.StampedLock;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Checkpoint;
+import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.IngestExternalFileOptions;
 import org.rocksdb.Range;
@@ -32,6 +36,9 @@ import org.rocksdb.WriteOptions;
 final class RocksStore {
   private static final String INGESTED_FILE_NAME = "buffer.tmp";
 
+  /** No store uses the empty key. */
+  private static final byte[] UNUSED_KEY = {};
+
   /** Written when corruption is found, because opening a database verifies few of its blocks. */
   private static final String CORRUPTION_FILE_NAME = "CORRUPT";
 
@@ -42,6 +49,7 @@ final class RocksStore {
   private final ReadOptions prefixOptions;
   private final StampedLock closeLock = new StampedLock();
   private final Set<RocksCursor> openCursors = ConcurrentHashMap.newKeySet();
+  private final AtomicBoolean isClosing = new AtomicBoolean();
   private volatile boolean isClosed;
   private volatile @Nullable CorruptionException corruption;
 
@@ -133,6 +141,26 @@ final class RocksStore {
     }
   }
 
+  /** Merges all files into new ones, and returns the old ones, which open cursors can retain. */
+  List<Path> compactFiles() {
+    List<Path> oldFiles = new ArrayList<>();
+    try (CompactRangeOptions options = new CompactRangeOptions()) {
+      options
+          .setBottommostLevelCompaction(CompactRangeOptions.BottommostLevelCompaction.kForce)
+          .setExclusiveManualCompaction(false);
+      runWhileOpen(
+          () -> {
+            try (Stream<Path> files = Files.list(directory)) {
+              files.filter(file -> file.toString().endsWith(".sst")).forEach(oldFiles::add);
+            }
+            database.compactRange(database.getDefaultColumnFamily(), null, null, options);
+          });
+    }
+    // The manifest still lists the old files, until the next change.
+    deleteRange(UNUSED_KEY, new KeyBuilder(UNUSED_KEY).addByte(0).build());
+    return oldFiles;
+  }
+
   long estimateBytes(byte[] firstKey, byte[] endKey) {
     long[] result = new long[1];
     try (Slice first = new Slice(firstKey);
@@ -159,6 +187,10 @@ final class RocksStore {
 
   /** Waits for calls in progress on other threads. Later calls throw, also on open cursors. */
   void close() {
+    if (!isClosing.getAndSet(true)) {
+      // It ends a running compactFiles, which holds the lock.
+      database.cancelAllBackgroundWork(/* wait= */ false);
+    }
     long stamp = closeLock.writeLock();
     try {
       if (!isClosed) {

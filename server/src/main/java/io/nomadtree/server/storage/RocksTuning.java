@@ -53,7 +53,12 @@ final class RocksTuning implements AutoCloseable {
         "compaction_options_universal",
         "{stop_style=kCompactionStopStyleSimilarSize;size_ratio=200;min_merge_width=%d;max_read_amp=%d;max_size_amplification_percent=%d}"
             .formatted(MERGE_WIDTH, MAX_SORTED_RUN_COUNT - 8, 100 * MERGE_WIDTH));
-    try (DBOptions databaseOptions = new DBOptions();
+    // Each change of the files begins a new manifest, so none keeps the key bounds of deleted
+    // files.
+    Properties manifest = new Properties();
+    manifest.setProperty("max_manifest_file_size", "1");
+    manifest.setProperty("max_manifest_space_amp_pct", "0");
+    try (DBOptions databaseOptions = DBOptions.getDBOptionsFromProps(manifest);
         ColumnFamilyOptions compaction =
             ColumnFamilyOptions.getColumnFamilyOptionsFromProps(properties)) {
       return configure(new Options(databaseOptions, compaction), tableFormat);

@@ -37,7 +37,7 @@ import org.jspecify.annotations.Nullable;
 final class SegmentedLog implements LogStore {
   private static final String SEGMENT_SUFFIX = ".log";
   private static final String SPARE_SUFFIX = ".spare";
-  private static final String DAMAGED_SUFFIX = ".damaged";
+  static final String DAMAGED_SUFFIX = ".damaged";
   private static final int POSITION_DIGITS = 19;
 
   /**
@@ -131,6 +131,22 @@ final class SegmentedLog implements LogStore {
       indexLastRecord(segment, record);
       while (segments.getFirst().getStartPosition() < record.getFirstPosition()) {
         removeFirstSegment();
+      }
+    } catch (IOException e) {
+      throw createFailure(e);
+    }
+  }
+
+  /** Copies the live values to a new file, and deletes all others. */
+  @Override
+  public void purgeDeleted() {
+    try {
+      spareFiles.deleteRecycledFiles();
+      long firstPosition = addSegment(segments.getLast().getEndPosition()).getStartPosition();
+      while (segments.getFirst().getStartPosition() < firstPosition) {
+        // A commit removes the segments that the previous ones have emptied.
+        commit(copyValuesBefore(firstPosition, segmentBytes / 2));
+        spareFiles.deleteRecycledFiles();
       }
     } catch (IOException e) {
       throw createFailure(e);
@@ -256,6 +272,10 @@ final class SegmentedLog implements LogStore {
     if (segments.size() > SLACK_SEGMENT_COUNT && oldest.liveBytes < segmentBytes / SPARSE_DIVISOR) {
       minPosition = Math.max(minPosition, oldest.getEndPosition());
     }
+    return copyValuesBefore(minPosition, maxBytes);
+  }
+
+  private WriteBatch copyValuesBefore(long minPosition, long maxBytes) {
     WriteBatch copies = new WriteBatch();
     long byteCount = 0;
     for (Map.Entry<Key, Location> entry : locationsByKey.entrySet()) {

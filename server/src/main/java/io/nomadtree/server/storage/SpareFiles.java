@@ -3,6 +3,7 @@ package io.nomadtree.server.storage;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.nomadtree.server.runtime.DurableFiles;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -82,6 +83,14 @@ final class SpareFiles {
     } else {
       Files.delete(file);
     }
+  }
+
+  /** Deletes the files that still have the content of removed segments. */
+  void deleteRecycledFiles() throws IOException {
+    while (!recycledFiles.isEmpty()) {
+      Files.delete(recycledFiles.remove());
+    }
+    DurableFiles.syncDirectory(directory);
   }
 
   /** Returns once no file is being filled. */

@@ -31,4 +31,7 @@ public interface StorageEngine {
 
   /** Like {@link #deleteStore}, but keeps the files for an operator to inspect. */
   void quarantineStore(String name);
+
+  /** Returns the paths of the damaged files that are kept for an operator to inspect. */
+  List<String> listQuarantinedFiles();
 }

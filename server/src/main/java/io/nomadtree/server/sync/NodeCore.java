@@ -38,6 +38,9 @@ import io.nomadtree.server.download.ReadServices;
 import io.nomadtree.server.download.SnapshotRead;
 import io.nomadtree.server.download.StepCache;
 import io.nomadtree.server.download.TokenSigner;
+import io.nomadtree.server.erasure.ErasureCalls;
+import io.nomadtree.server.erasure.ErasureService;
+import io.nomadtree.server.erasure.NodePurger;
 import io.nomadtree.server.index.IndexQuery;
 import io.nomadtree.server.inspection.Notices;
 import io.nomadtree.server.proto.BackupRequest;
@@ -113,6 +116,19 @@ public final class NodeCore implements NodeService {
             archiveGate,
             settings.retention().getMaxWatermarkAge(),
             this::findHomeAddress);
+    StepCache steps = new StepCache(downloadCacheBytes / 2, pages);
+    SourceCache sources = new SourceCache(router);
+    NodePurger purger =
+        new NodePurger(
+            nodeId,
+            environment,
+            node.transport(),
+            node.replication(),
+            groupId -> groupId != ClusterMaps.METADATA_GROUP_ID,
+            () -> {
+              steps.clear();
+              sources.clear();
+            });
     ShardLeader.Shared shared =
         new ShardLeader.Shared(
             router,
@@ -120,15 +136,16 @@ public final class NodeCore implements NodeService {
             services.clock(),
             notices,
             new AncestorCache(router, time),
-            new SourceCache(router),
+            sources,
             listeners,
             new EvaluationMemory(settings.evaluationBytes()),
             new MemoryBudget("reads of shards", settings.evaluationBytes() / 2),
             new MemoryBudget("uploads to the archive", settings.evaluationBytes() / 2),
-            new StepCache(downloadCacheBytes / 2, pages),
+            steps,
             new TreeCaches(settings.cacheBytes() - downloadCacheBytes, this::countReplicas),
             settings.retention(),
             settings.isRestoreTarget(),
+            new ErasureService.Node(router, services.clock(), purger, this::listDataNodeIds),
             archive);
     topology.start(context -> new ShardReplica(context, environment, shared));
   }
@@ -143,6 +160,13 @@ public final class NodeCore implements NodeService {
                   case JOINING -> member.getId() <= founderCount;
                   case REMOVED, STATE_UNSPECIFIED, UNRECOGNIZED -> false;
                 })
+        .map(ClusterNode::getId)
+        .toList();
+  }
+
+  private List<Integer> listDataNodeIds() {
+    return topology.getMap().getNodesList().stream()
+        .filter(member -> member.getState() != ClusterNode.State.REMOVED)
         .map(ClusterNode::getId)
         .toList();
   }
@@ -226,7 +250,11 @@ public final class NodeCore implements NodeService {
 
   @Override
   public CompletableFuture<ReadResponse> read(Principal principal, ReadRequest request) {
-    return start(() -> LatestRead.readPage(services, principal, request));
+    CompletableFuture<ReadResponse> page =
+        start(() -> LatestRead.readPage(services, principal, request));
+    return request.getMarksErasures()
+        ? page.thenCompose(unmarked -> start(() -> new ErasureCalls(router).markErasures(unmarked)))
+        : page;
   }
 
   @Override

@@ -19,6 +19,7 @@ import io.nomadtree.server.commit.TransactionFinder;
 import io.nomadtree.server.download.ClusterClock;
 import io.nomadtree.server.download.ScanService;
 import io.nomadtree.server.download.StepCache;
+import io.nomadtree.server.erasure.ErasureService;
 import io.nomadtree.server.index.IndexService;
 import io.nomadtree.server.inspection.InspectionService;
 import io.nomadtree.server.inspection.Notices;
@@ -77,6 +78,7 @@ final class ShardLeader {
       TreeCaches treeCaches,
       RetentionPolicy retention,
       boolean isRestoreTarget,
+      ErasureService.Node erasure,
       ArchiveSettings archive) {}
 
   private final Leadership leadership;
@@ -94,6 +96,7 @@ final class ShardLeader {
   private final BackupService backups;
   private final ShardArchiver archiver;
   private final RetryService retries;
+  private final ErasureService erasures;
   private final RetryLinkMigration retryLinks;
   private final IndexService indexes;
   private final ShardMeter meter;
@@ -147,6 +150,16 @@ final class ShardLeader {
     retries = new RetryService(leadership, router, shared.clock);
     indexes = new IndexService(leadership, gate, router, backups::awaitsRestore);
     meter = new ShardMeter(leadership, backups::awaitsRestore);
+    erasures =
+        new ErasureService(
+            leadership,
+            shared.erasure,
+            new ErasureService.Shard(
+                gate,
+                coordinator,
+                pruner,
+                redaction -> indexes.eraseEntries(redaction::erasesField, redaction.getThrough())),
+            backups::awaitsRestore);
     if (!backups.awaitsRestore()) {
       new HeadPreloader(leadership).start();
     }
@@ -160,6 +173,7 @@ final class ShardLeader {
           new BaseScheduler(
               leadership, router, shared.archive, archiver::runRound, backups::awaitsRestore);
       bases.start();
+      erasures.startEraser(bases);
       new HorizonPlanner(
               leadership,
               router,
@@ -316,8 +330,8 @@ final class ShardLeader {
     ShardResponse.Builder response = ShardResponse.newBuilder();
     return switch (request.getKindCase()) {
       case UPLOAD ->
-          coordinator
-              .upload(request.getUpload())
+          erasures
+              .filterUpload(request.getUpload(), coordinator::upload)
               .thenApply(
                   upload -> {
                     retries.observeUpload(request.getUpload(), upload);
@@ -393,6 +407,10 @@ final class ShardLeader {
           archiver
               .handleRequest(request.getArchive())
               .thenApply(archive -> response.setArchive(archive).build());
+      case ERASURE ->
+          erasures
+              .handleRequest(request.getErasure())
+              .thenApply(erasure -> response.setErasure(erasure).build());
       case READ_EPOCH_STATE ->
           CompletableFuture.completedFuture(
               response.setEpochState(leadership.getState().getEpochs().getState()).build());

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.nomadtree.core.Limits;
 import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.core.Timestamps;
+import io.nomadtree.protocol.ErasureNotice;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.SyncEnd;
 import io.nomadtree.protocol.SyncFrame;
@@ -75,6 +76,7 @@ final class Sync {
 
   private int decidedCount;
   private boolean isRevoked;
+  private @Nullable ErasureNotice erasures;
 
   private Sync(
       Resources resources, Principal principal, SyncInput input, NodeService.FrameSink sink) {
@@ -185,6 +187,9 @@ final class Sync {
             .epochs()
             .createSyncEnd()
             .setHomeAddress(resources.homeLocator.apply(request.getHomeKey()));
+    if (erasures != null) {
+      end.setErasures(erasures);
+    }
     if (request.getSkipDownload()) {
       return sink.send(SyncFrame.newBuilder().setEnd(end).build());
     }
@@ -248,6 +253,9 @@ final class Sync {
           .setListenerId(addPrefetchListener(upload.getTransactionsCount()));
       if (request.hasRulesDigest()) {
         upload.setRulesDigest(request.getRulesDigest());
+      }
+      if (request.hasErasures()) {
+        upload.setErasures(request.getErasures());
       }
     }
     long listenerId = upload.getListenerId();
@@ -325,6 +333,7 @@ final class Sync {
     VerdictBatch batch = response.getBatch();
     decidedCount += batch.getVerdictsCount();
     isRevoked = response.getIsRevoked();
+    erasures = response.hasErasures() ? response.getErasures() : null;
     start = addResponse(start, response);
     if (download != null) {
       download.setPin(response.getPin());

@@ -37,6 +37,22 @@ public final class MemoryStorageEngine implements StorageEngine {
     readLatencyMillis = latencyMillis;
   }
 
+  /** Returns the stores whose files can have {@code text}. */
+  public List<String> listStoresWithText(String text) {
+    return storesByName.entrySet().stream()
+        .filter(
+            store ->
+                store.getValue().listFileContents().stream()
+                    .anyMatch(bytes -> SecretScanner.containsText(bytes, text)))
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  @Override
+  public List<String> listQuarantinedFiles() {
+    return List.of();
+  }
+
   @Override
   public List<String> listStores() {
     return List.copyOf(storesByName.keySet());

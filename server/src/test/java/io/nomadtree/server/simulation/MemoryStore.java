@@ -5,12 +5,15 @@ import io.nomadtree.server.storage.KeyValueStore;
 import io.nomadtree.server.storage.LogStore;
 import io.nomadtree.server.storage.StorageException;
 import io.nomadtree.server.storage.WriteBatch;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * A {@link KeyValueStore} or {@link LogStore} in memory, for one thread. It keeps every version of
@@ -36,6 +39,7 @@ public final class MemoryStore implements KeyValueStore, LogStore {
   private long lookupCount;
   private long lastSequence;
   private long flushedSequence;
+  private long purgedSequence;
   private boolean isOpen = true;
   private boolean isCorrupt;
 
@@ -121,6 +125,40 @@ public final class MemoryStore implements KeyValueStore, LogStore {
     return versions.subMap(firstKey, endKey).values().stream()
         .mapToLong(version -> version.value == null ? 0 : version.value.length)
         .sum();
+  }
+
+  @Override
+  public CompletableFuture<Void> purgeFiles() {
+    flush();
+    purgeDeleted();
+    return CompletableFuture.completedFuture(null);
+  }
+
+  @Override
+  public void purgeDeleted() {
+    purgedSequence = lastSequence;
+  }
+
+  /**
+   * Returns each key and value that a file can have: all but those replaced before the last purge.
+   */
+  public List<byte[]> listFileContents() {
+    List<byte[]> contents = new ArrayList<>();
+    versions.forEach(
+        (key, newest) -> {
+          for (Version version = newest; version != null; version = version.previous) {
+            if (version.value != null || version.sequence > purgedSequence) {
+              contents.add(key);
+            }
+            if (version.value != null) {
+              contents.add(version.value);
+            }
+            if (version.sequence <= purgedSequence) {
+              break;
+            }
+          }
+        });
+    return contents;
   }
 
   @Override

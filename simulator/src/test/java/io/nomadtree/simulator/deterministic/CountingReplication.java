@@ -9,8 +9,10 @@ import io.nomadtree.server.runtime.Scheduler;
 import io.nomadtree.server.storage.KeyValueStore;
 import io.nomadtree.server.storage.WriteBatch;
 import io.nomadtree.server.topology.ClusterMaps;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiPredicate;
 import java.util.function.IntFunction;
 
 /**
@@ -42,6 +44,16 @@ record CountingReplication(Replication delegate, Coverage coverage) implements R
   @Override
   public void setPlacementSource(IntFunction<GroupPlacement> source) {
     delegate.setPlacementSource(source);
+  }
+
+  @Override
+  public List<String> listStoreNames() {
+    return delegate.listStoreNames();
+  }
+
+  @Override
+  public CompletableFuture<Void> purgeFiles(BiPredicate<Integer, KeyValueStore> isReady) {
+    return delegate.purgeFiles(isReady);
   }
 
   @Override

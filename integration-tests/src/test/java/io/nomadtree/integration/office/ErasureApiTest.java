@@ -1,0 +1,119 @@
+package io.nomadtree.integration.office;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.nomadtree.core.Timestamps;
+import org.junit.jupiter.api.Test;
+
+/** The requests of erasures. {@code ErasureFilesTest} follows one to its end. */
+class ErasureApiTest extends OfficeTestBase {
+  private static final String CREATE = "/v1/erasures/create";
+
+  @Test
+  void showsErasedValuesAsErased() throws Exception {
+    String bolt = admin.getId("~/east/bolt");
+    String fieldsId =
+        admin
+            .post(CREATE, "{'node':'~/west/acme','fields':['phone'],'reason':'T-1'}")
+            .get("id")
+            .textValue();
+    JsonNode subtree = admin.post(CREATE, "{'node':'~/east/bolt','reason':'T-2'}");
+    assertThat(subtree.get("archived").booleanValue()).isTrue();
+    waitUntil(
+        () ->
+            !admin
+                .get("/v1/erasures/report?id=%s", subtree.get("id").textValue())
+                .get("pending")
+                .toString()
+                .contains("history"));
+
+    assertThat(
+            west.summarize(
+                west.get("/v1/nodes?node=~/west/acme&at=%s", start).get("nodes"),
+                "/fields",
+                "/erasedFields"))
+        .containsExactly("{'stock':10} ['phone']");
+    assertThat(
+            admin.summarize(
+                admin.get("/v1/nodes?node=%s&at=%s", bolt, start).get("nodes"),
+                "/name",
+                "/fields",
+                "/erased"))
+        .containsExactly(bolt + " {} true");
+    JsonNode history = admin.get("/v1/history?node=%s", bolt);
+    assertThat(history.get("erased").booleanValue()).isTrue();
+    assertThat(history.toString()).doesNotContain("hidden", "bolt");
+    String before = Timestamps.format(Timestamps.parse(start) - 1);
+    JsonNode events = admin.get("/v1/feed?from=%s&path=~", before).get("events");
+    assertThat(admin.summarize(events, "/metadata/label", "/metadata/redacted"))
+        .containsExactly("null true", "erasure", "erasure");
+    assertThat(events.toString()).doesNotContain("hidden", "bolt");
+    assertThat(
+            admin.summarize(admin.get("/v1/erasures").get("erasures"), "/id", "/state", "/reason"))
+        .contains(fieldsId + " pending T-1");
+    assertThat(admin.get("/v1/erasures/export?id=%s", fieldsId).get("document").textValue())
+        .isNotEmpty();
+  }
+
+  @Test
+  void dryRunChangesNothing() {
+    JsonNode plan = admin.post(CREATE, "{'node':'~/west','reason':'T-1','dryRun':true}");
+
+    assertThat(plan.get("nodeCount").intValue()).isEqualTo(2);
+    assertThat(admin.get("/v1/tree?node=~/west/acme").at("/node/fields/phone").textValue())
+        .isEqualTo("1");
+  }
+
+  @Test
+  void resendErasesNoLaterValue() {
+    String request = "{'node':'~/west/acme','fields':['%s'],'reason':'T-1','idempotencyKey':'~'}";
+    JsonNode first = admin.post(CREATE, request, "phone");
+    admin.commit(formatSet("~/west/acme", "phone", "'2'"));
+
+    assertThat(admin.post(CREATE, request, "phone").get("id")).isEqualTo(first.get("id"));
+
+    assertThat(admin.get("/v1/tree?node=~/west/acme").at("/node/fields/phone").textValue())
+        .isEqualTo("2");
+    assertFails(() -> admin.post(CREATE, request, "stock"), "ID_REUSED");
+  }
+
+  @Test
+  void obeysTheRules() {
+    admin.setRules("{'name':'has a phone','path':'~/west/*','fields':{'phone':{'required':true}}}");
+    try {
+      assertFails(
+          () -> admin.post(CREATE, "{'node':'~/west/acme','fields':['phone'],'reason':'T-1'}"),
+          "RULE_VIOLATED",
+          "has a phone");
+    } finally {
+      admin.setRules("");
+    }
+    assertThat(admin.get("/v1/history?node=~/west/acme").has("erasedFields")).isFalse();
+  }
+
+  @Test
+  void refusesBadRequests() {
+    String acme = admin.getId("~/west/acme");
+    admin.commit("{'op':'rename','node':'~/west/acme','name':'other'}");
+
+    assertFails(() -> west.post(CREATE, "{'node':'~/west','reason':'T-1'}"), "administrator");
+    assertFails(() -> west.get("/v1/erasures"), "NOT_AUTHORIZED");
+    assertFails(
+        () -> admin.post(CREATE, "{'node':'~/west/acme','reason':'T-1'}"), "does not exist", acme);
+    assertFails(() -> admin.post(CREATE, "{'node':'~/none','reason':'T-1'}"), "does not exist");
+    assertFails(
+        () -> admin.post(CREATE, "{'node':'%s','reason':'T-1'}", "ab".repeat(20)),
+        "has never existed");
+    assertFails(() -> admin.post(CREATE, "{'node':'/','reason':'T-1'}"), "the root");
+    assertFails(() -> admin.post(CREATE, "{'node':'~/west','reason':' '}"), "reason");
+    assertFails(() -> admin.post(CREATE, "{'node':'~/west','fields':[],'reason':'T-1'}"), "fields");
+    assertFails(
+        () -> admin.post(CREATE, "{'node':'~/west','fields':null,'reason':'T-1'}"), "fields");
+    assertFails(() -> admin.get("/v1/erasures/report?id=12"), "16 hexadecimal digits");
+    assertFails(
+        () -> admin.post("/v1/erasures/expire-archive", "{'id':'%s'}", "ab".repeat(8)),
+        "does not exist");
+    assertThat(admin.get("/v1/tree?node=~/west").at("/node/children")).hasSize(1);
+  }
+}

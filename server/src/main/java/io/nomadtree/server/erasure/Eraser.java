@@ -1,0 +1,508 @@
+package io.nomadtree.server.erasure;
+
+import io.nomadtree.protocol.TransactionId;
+import io.nomadtree.server.objectstore.ObjectStore;
+import io.nomadtree.server.proto.ErasureProgress;
+import io.nomadtree.server.proto.ErasureReport;
+import io.nomadtree.server.proto.ErasureRequest;
+import io.nomadtree.server.proto.ErasureResponse;
+import io.nomadtree.server.proto.StoredErasure;
+import io.nomadtree.server.proto.SweepJob;
+import io.nomadtree.server.proto.SweepResult;
+import io.nomadtree.server.rpc.Futures;
+import io.nomadtree.server.runtime.Scheduler;
+import io.nomadtree.server.shard.Epochs;
+import io.nomadtree.server.shard.Leadership;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Takes all erasures through the steps of docs/office/erasure.md, on the root's leader. Each step
+ * is idempotent and stores its progress, so the next leader continues. A pass polls the long steps,
+ * so that none delays a new erasure. Confined to the shard's scheduler.
+ */
+final class Eraser {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Eraser.class);
+  private static final long BUSY_POLL_MILLIS = 200;
+  private static final long IDLE_POLL_MILLIS = 10_000;
+  private static final CompletableFuture<Void> DONE = CompletableFuture.completedFuture(null);
+
+  private final Leadership leadership;
+  private final ErasureRegistry registry;
+  private final ErasureCalls calls;
+  private final Remover remover;
+  private final ErasureService.Node node;
+  private final ErasureArchive archive;
+  private final BooleanSupplier awaitsRestore;
+
+  /** Requests that the next pass stores. Only a pass changes an erasure. */
+  private final Set<Long> expiringIds = new HashSet<>();
+
+  private Scheduler.@Nullable Timer timer;
+  private boolean isRunning;
+  private boolean isRequested;
+  private String lastError = "";
+  private @Nullable SweepJob job;
+  private @Nullable ClusterPurge purge;
+
+  /** The timestamp of the backup that the cluster is being restored from, or 0. */
+  private long restoredBackup;
+
+  Eraser(
+      Leadership leadership,
+      ErasureRegistry registry,
+      ErasureService.Node node,
+      ErasureArchive archive,
+      BooleanSupplier awaitsRestore) {
+    this.leadership = leadership;
+    this.registry = registry;
+    this.node = node;
+    this.archive = archive;
+    this.awaitsRestore = awaitsRestore;
+    calls = new ErasureCalls(node.router());
+    remover = new Remover(calls, node.clock(), leadership.getEnvironment()::nextRandomLong);
+  }
+
+  /** Runs a pass soon, if an erasure is open. */
+  void requestPass() {
+    isRequested = true;
+    if (!isRunning) {
+      schedulePass(0);
+    }
+  }
+
+  ErasureReport createReport(StoredErasure erasure) {
+    ErasureProgress progress = erasure.getProgress();
+    ErasureReport.Builder report =
+        ErasureReport.newBuilder()
+            .setErasure(erasure.toBuilder().clearGrants().clearPlacementKeys().clearParentKeys());
+    if (archive.findStore() != null) {
+      report.setIsListedInArchive(
+          progress.getCompletedAt() != 0 || (erasure.getThrough() != 0 && isArchived(erasure)));
+    }
+    if (progress.getCompletedAt() == 0) {
+      report.setError(lastError).setIsInArchive(isInArchive(erasure));
+      if (purge != null && needsPurge(erasure)) {
+        report.putAllPendingNodes(purge.getPendingNodes());
+      }
+    }
+    return report.build();
+  }
+
+  void expireArchive(long id) {
+    expiringIds.add(id);
+    requestPass();
+  }
+
+  /** Returns whether the restored shards can open, because they return no erased value. */
+  boolean applyAfterRestore(long backupTimestamp) {
+    restoredBackup = Math.max(backupTimestamp, 1);
+    requestPass();
+    return listErasures(_ -> true).stream()
+        .allMatch(
+            each ->
+                !isFromOtherEpoch(each)
+                    && each.getProgress().getIsInstalled()
+                    && each.getProgress().getRewrittenAt() != 0);
+  }
+
+  private void schedulePass(long delayMillis) {
+    if (timer != null) {
+      timer.cancel();
+    }
+    boolean hasWork = !listErasures(each -> isOpen(each) || isFromOtherEpoch(each)).isEmpty();
+    timer = hasWork ? leadership.schedule(this::runPass, delayMillis) : null;
+  }
+
+  private void runPass() {
+    if (isRunning) {
+      return;
+    }
+    isRunning = true;
+    isRequested = false;
+    boolean isRestoring = awaitsRestore.getAsBoolean();
+    List<Supplier<CompletableFuture<?>>> steps = new ArrayList<>();
+    if (!isRestoring) {
+      steps.addAll(
+          List.of(
+              this::installErasures,
+              this::sealErasures,
+              this::archiveErasures,
+              this::pollSweep,
+              this::pollPurge,
+              this::completeErasures));
+    } else if (restoredBackup != 0) {
+      steps.addAll(List.of(this::enterEpoch, this::installErasures, this::pollSweep));
+    }
+    // A step that fails, such as for an archive that is down, does not stop the others.
+    List<String> errors = new ArrayList<>();
+    Futures.onComplete(
+        runInOrder(
+            steps,
+            step ->
+                Futures.composeOn(leadership, () -> step.get().thenRun(() -> {}))
+                    .exceptionally(
+                        error -> {
+                          errors.add(String.valueOf(Futures.toError(error).getMessage()));
+                          return null;
+                        })),
+        leadership,
+        _ -> endPass(errors.isEmpty() ? "" : errors.getFirst()),
+        error -> endPass(String.valueOf(error.getMessage())));
+  }
+
+  private void endPass(String error) {
+    if (!error.isEmpty() && !error.equals(lastError)) {
+      LOGGER.warn("A step of an erasure has failed, and will be repeated: {}", error);
+    }
+    lastError = error;
+    isRunning = false;
+    boolean isBusy =
+        isRequested
+            || job != null
+            || purge != null
+            || !listErasures(
+                    each ->
+                        isOpen(each)
+                            && (!each.getProgress().getIsInstalled()
+                                || each.getProgress().getPurgedAt() == 0))
+                .isEmpty();
+    schedulePass(isBusy ? BUSY_POLL_MILLIS : IDLE_POLL_MILLIS);
+  }
+
+  /**
+   * Repeats each erasure whose rewrite the backup can lack. Only the root's shard has any so far.
+   */
+  private CompletableFuture<?> enterEpoch() {
+    Epochs epochs = leadership.getState().getEpochs();
+    return runInOrder(
+        listErasures(this::isFromOtherEpoch),
+        erasure -> {
+          ErasureProgress progress = erasure.getProgress();
+          boolean isInBackup =
+              progress.getRewrittenAt() != 0 && progress.getRewrittenAt() <= restoredBackup;
+          StoredErasure.Builder restored = erasure.toBuilder();
+          if (!isInBackup) {
+            restored
+                .clearProgress()
+                .setIsRemovalLost(
+                    erasure.getIsRemovalLost()
+                        || Math.max(erasure.getTimestamp(), erasure.getThrough())
+                            > epochs.getRestoredTimestamp());
+          }
+          restored
+              .getProgressBuilder()
+              .setEpoch(epochs.getCurrent())
+              .clearIsInstalled()
+              .clearArchivedVersion();
+          return registry.saveErasure(restored.build());
+        });
+  }
+
+  /** In the order of the revisions, because a device takes one as covering all lower ones. */
+  private CompletableFuture<Void> installErasures() {
+    List<StoredErasure> erasures =
+        new ArrayList<>(listErasures(each -> !each.getProgress().getIsInstalled()));
+    erasures.sort(Comparator.comparingLong(StoredErasure::getRevision));
+    return runInOrder(
+        erasures,
+        erasure ->
+            calls
+                .callAll(ErasureRequest.newBuilder().setInstall(registry.loadDocument(erasure)))
+                .thenComposeAsync(
+                    _ -> updateProgress(erasure, progress -> progress.setIsInstalled(true)),
+                    leadership));
+  }
+
+  /** Old work can have committed between the removal and the installation. */
+  private CompletableFuture<?> sealErasures() {
+    return runInOrder(
+        listErasures(each -> each.getThrough() == 0 && each.getProgress().getIsInstalled()),
+        erasure ->
+            remover
+                .removeLateValues(registry.loadDocument(erasure))
+                .thenComposeAsync(
+                    timestamp -> {
+                      StoredErasure.Builder sealed = erasure.toBuilder().setThrough(timestamp);
+                      sealed
+                          .getProgressBuilder()
+                          .clearIsInstalled()
+                          .clearRewrittenAt()
+                          .clearSweptThrough()
+                          .clearPurgedAt();
+                      return registry.saveErasure(sealed.build());
+                    },
+                    leadership)
+                .thenComposeAsync(_ -> installErasures(), leadership));
+  }
+
+  private CompletableFuture<?> archiveErasures() {
+    ObjectStore store = archive.findStore();
+    if (store == null) {
+      return DONE;
+    }
+    return runInOrder(
+        listErasures(each -> isOpen(each) && each.getThrough() != 0 && !isArchived(each)),
+        erasure ->
+            store
+                .putObject(
+                    ErasureArchive.DIRECTORY + ErasureRegistry.formatId(erasure.getId()),
+                    registry.loadDocument(erasure).toByteString())
+                .thenComposeAsync(
+                    _ ->
+                        updateProgress(
+                            erasure, progress -> progress.setArchivedVersion(erasure.getThrough())),
+                    leadership));
+  }
+
+  private CompletableFuture<?> pollSweep() {
+    SweepJob current = job;
+    if (current == null) {
+      return planSweep()
+          .thenAcceptAsync(
+              planned -> job = planned.getErasureIdsCount() == 0 ? null : planned, leadership);
+    }
+    return calls
+        .callAll(ErasureRequest.newBuilder().setSweep(current))
+        .thenComposeAsync(
+            responses -> {
+              if (!responses.stream().allMatch(ErasureResponse::getIsDone)) {
+                return DONE;
+              }
+              job = null;
+              isRequested = true;
+              List<SweepResult> results =
+                  responses.stream().flatMap(each -> each.getResultsList().stream()).toList();
+              return runInOrder(
+                      current.getErasureIdsList(),
+                      id -> recordSweep(current, registry.getErasure(id), results))
+                  .thenComposeAsync(_ -> installErasures(), leadership);
+            },
+            leadership);
+  }
+
+  /** Yields a rewrite, or else a check of the erasures that wait for nothing else. */
+  private CompletableFuture<SweepJob> planSweep() {
+    boolean isRestoring = awaitsRestore.getAsBoolean();
+    List<StoredErasure> unrewritten =
+        listErasures(
+            each ->
+                each.getProgress().getIsInstalled()
+                    && each.getProgress().getRewrittenAt() == 0
+                    && (each.getThrough() != 0 || isRestoring));
+    List<StoredErasure> unclosed =
+        listErasures(
+            each ->
+                !isRestoring
+                    && each.getProgress().getPurgedAt() != 0
+                    && !each.getProgress().getIsClosed());
+    SweepJob.Builder planned =
+        SweepJob.newBuilder().setIsCheck(unrewritten.isEmpty()).setAfter(Long.MAX_VALUE);
+    return runInOrder(
+            unrewritten.isEmpty() ? unclosed : unrewritten,
+            erasure ->
+                listResolvedWork(erasure)
+                    .thenCompose(
+                        resolved ->
+                            (planned.getIsCheck()
+                                    ? canClose(erasure, resolved)
+                                    : CompletableFuture.completedFuture(true))
+                                .thenAccept(
+                                    isDue -> {
+                                      if (isDue) {
+                                        planned
+                                            .addErasureIds(erasure.getId())
+                                            .addAllResolvedWork(resolved)
+                                            .setAfter(
+                                                Math.min(
+                                                    planned.getAfter(),
+                                                    erasure.getProgress().getSweptThrough()));
+                                      }
+                                    })))
+        .thenApplyAsync(
+            _ ->
+                planned
+                    .setId(planned.getErasureIdsCount() == 0 ? 0 : leadership.issueTimestamp())
+                    .build(),
+            leadership);
+  }
+
+  private CompletableFuture<List<TransactionId>> listResolvedWork(StoredErasure erasure) {
+    List<TransactionId> resolved = new ArrayList<>();
+    return runInOrder(
+            erasure.getProgress().getKeptWorkList(),
+            work ->
+                calls
+                    .callOwner(
+                        work.getHomeKey(), ErasureRequest.newBuilder().setReadResolution(work))
+                    .thenAccept(
+                        response -> {
+                          if (response.getIsDone()) {
+                            resolved.add(work);
+                          }
+                        }))
+        .thenApply(_ -> resolved);
+  }
+
+  /** A store that has the revision has uploaded all its work from before the erasure. */
+  private CompletableFuture<Boolean> canClose(StoredErasure erasure, List<TransactionId> resolved) {
+    if (resolved.size() < erasure.getProgress().getKeptWorkCount()) {
+      return CompletableFuture.completedFuture(false);
+    }
+    return calls
+        .callAll(ErasureRequest.newBuilder().setListDevices(erasure.getRevision()))
+        .thenApply(
+            responses -> responses.stream().allMatch(each -> each.getDevices().getCount() == 0));
+  }
+
+  private CompletableFuture<?> recordSweep(
+      SweepJob finished, StoredErasure erasure, List<SweepResult> results) {
+    if (erasure.getThrough() > finished.getId()) {
+      // It was sealed after a job of the restore had begun.
+      return DONE;
+    }
+    long firstKept = finished.getId() + 1;
+    long firstChanged = Long.MAX_VALUE;
+    Set<TransactionId> kept = new LinkedHashSet<>();
+    for (SweepResult result : results) {
+      if (result.getErasureId() == erasure.getId()) {
+        kept.addAll(result.getKeptWorkList());
+        firstKept =
+            result.getFirstKept() == 0 ? firstKept : Math.min(firstKept, result.getFirstKept());
+        firstChanged =
+            result.getFirstChanged() == 0
+                ? firstChanged
+                : Math.min(firstChanged, result.getFirstChanged());
+      }
+    }
+    StoredErasure.Builder updated = erasure.toBuilder();
+    ErasureProgress.Builder progress = updated.getProgressBuilder().setSweptThrough(firstKept - 1);
+    if (!finished.getIsCheck()) {
+      updated.setRevision(leadership.issueTimestamp());
+      progress
+          .setRewrittenAt(updated.getRevision())
+          .clearIsInstalled()
+          .clearPurgedAt()
+          .clearKeptWork();
+    } else if (firstChanged != Long.MAX_VALUE) {
+      // The resolved work stays listed, for the shards that cannot see its resolution.
+      kept.removeAll(progress.getKeptWorkList());
+      progress
+          .setSweptThrough(Math.min(firstKept, firstChanged) - 1)
+          .clearRewrittenAt()
+          .clearPurgedAt();
+    } else {
+      progress.clearKeptWork().setIsClosed(kept.isEmpty());
+    }
+    progress.addAllKeptWork(kept);
+    return registry.saveErasure(updated.build());
+  }
+
+  private CompletableFuture<?> pollPurge() {
+    if (purge == null && !listErasures(Eraser::needsPurge).isEmpty()) {
+      purge = new ClusterPurge(leadership, calls, node);
+    }
+    ClusterPurge current = purge;
+    if (current == null) {
+      return DONE;
+    }
+    return current
+        .poll()
+        .thenComposeAsync(
+            hasEnded -> {
+              if (!hasEnded) {
+                return DONE;
+              }
+              purge = null;
+              isRequested = true;
+              return runInOrder(
+                  listErasures(
+                      each ->
+                          needsPurge(each)
+                              && each.getProgress().getRewrittenAt() < current.getMark()),
+                  erasure ->
+                      updateProgress(erasure, progress -> progress.setPurgedAt(current.getMark())));
+            },
+            leadership);
+  }
+
+  private CompletableFuture<?> completeErasures() {
+    return runInOrder(
+        listErasures(Eraser::isOpen),
+        erasure -> {
+          ErasureProgress progress = erasure.getProgress();
+          if (expiringIds.contains(erasure.getId()) && !progress.getExpiresArchive()) {
+            isRequested = true;
+            return updateProgress(erasure, updated -> updated.setExpiresArchive(true));
+          }
+          if (progress.getExpiresArchive() && progress.getPurgedAt() != 0) {
+            archive.expireThrough(progress.getPurgedAt());
+          }
+          if (!progress.getIsClosed() || isInArchive(erasure)) {
+            return DONE;
+          }
+          LOGGER.info("Erasure {} is complete", ErasureRegistry.formatId(erasure.getId()));
+          return updateProgress(
+              erasure, updated -> updated.setCompletedAt(leadership.issueTimestamp()));
+        });
+  }
+
+  private boolean isInArchive(StoredErasure erasure) {
+    long purgedAt = erasure.getProgress().getPurgedAt();
+    return archive.findStore() != null
+        && (purgedAt == 0 || archive.getRetainedFrom() <= purgedAt || !isArchived(erasure));
+  }
+
+  private static boolean isArchived(StoredErasure erasure) {
+    return erasure.getProgress().getArchivedVersion() == erasure.getThrough();
+  }
+
+  private static boolean isOpen(StoredErasure erasure) {
+    return erasure.getProgress().getCompletedAt() == 0 || !erasure.getProgress().getIsInstalled();
+  }
+
+  private static boolean needsPurge(StoredErasure erasure) {
+    return erasure.getThrough() != 0
+        && erasure.getProgress().getRewrittenAt() != 0
+        && erasure.getProgress().getPurgedAt() == 0;
+  }
+
+  private boolean isFromOtherEpoch(StoredErasure erasure) {
+    return erasure.getProgress().getEpoch() != leadership.getState().getEpochs().getCurrent();
+  }
+
+  private List<StoredErasure> listErasures(Predicate<StoredErasure> filter) {
+    return registry.getErasuresById().values().stream().filter(filter).toList();
+  }
+
+  private CompletableFuture<Void> updateProgress(
+      StoredErasure erasure, UnaryOperator<ErasureProgress.Builder> change) {
+    return registry.saveErasure(
+        erasure.toBuilder().setProgress(change.apply(erasure.getProgress().toBuilder())).build());
+  }
+
+  private <T> CompletableFuture<Void> runInOrder(
+      List<T> items, Function<T, CompletableFuture<?>> step) {
+    Iterator<T> remaining = items.iterator();
+    return Futures.repeat(
+        leadership,
+        () ->
+            remaining.hasNext()
+                ? step.apply(remaining.next()).thenApply(_ -> true)
+                : CompletableFuture.completedFuture(false));
+  }
+}

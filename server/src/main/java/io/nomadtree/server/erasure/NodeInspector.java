@@ -1,0 +1,88 @@
+package io.nomadtree.server.erasure;
+
+import io.nomadtree.core.NodeId;
+import io.nomadtree.protocol.OperationKind;
+import io.nomadtree.server.proto.InspectedNode;
+import io.nomadtree.server.proto.NodeInspection;
+import io.nomadtree.server.proto.ReferenceWrite;
+import io.nomadtree.server.shard.Leadership;
+import io.nomadtree.server.shard.ReadGate;
+import io.nomadtree.server.tree.Edge;
+import io.nomadtree.server.tree.Header;
+import io.nomadtree.server.tree.NodeHistory;
+import io.nomadtree.server.tree.TreeReader;
+import io.nomadtree.server.tree.Writer;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/** Reads what an erasure needs to know of one shard's nodes, whether or not they have ended. */
+record NodeInspector(Leadership leadership, ReadGate gate) {
+  /** Call it on the shard's scheduler. */
+  CompletableFuture<List<InspectedNode>> inspectNodes(NodeInspection request) {
+    List<NodeId> nodes = request.getNodesList().stream().map(NodeId::of).toList();
+    long[] partitions = nodes.stream().mapToLong(NodeId::placementKey).distinct().toArray();
+    return gate.admit(request.getTimestamp(), partitions)
+        .thenApplyAsync(_ -> readNodes(nodes, request), leadership.getEnvironment().getBulkPool());
+  }
+
+  private List<InspectedNode> readNodes(List<NodeId> nodes, NodeInspection request) {
+    List<InspectedNode> results = new ArrayList<>();
+    int childCount = 0;
+    try (TreeReader reader = leadership.getState().getTree().openReader()) {
+      for (NodeId node : nodes) {
+        results.add(readNode(reader, node, request));
+        childCount += results.getLast().getChildrenCount();
+        MemberCollector.checkNodeCount(childCount);
+      }
+    }
+    leadership.getState().checkRetained(request.getTimestamp());
+    return results;
+  }
+
+  private static InspectedNode readNode(TreeReader reader, NodeId node, NodeInspection request) {
+    long timestamp = request.getTimestamp();
+    NodeHistory history = reader.getHistory(node);
+    Header header = history.getAt(timestamp);
+    InspectedNode.Builder result = InspectedNode.newBuilder();
+    if (header == null) {
+      return result.build();
+    }
+    result.setParent(header.parent().toBytes()).setIsLive(reader.findEnd(node, timestamp) == null);
+    if (header.mergedInto() != null) {
+      result.setMergedInto(header.mergedInto().toBytes());
+    }
+    history.headers().stream()
+        .map(each -> each.parent().placementKey())
+        .distinct()
+        .forEach(result::addParentKeys);
+    if (request.getListsFields() && result.getIsLive()) {
+      reader
+          .getNodes()
+          .readPart(node, header, timestamp, "", Integer.MAX_VALUE)
+          .node()
+          .getFieldsList()
+          .forEach(field -> result.addFields(field.getName()));
+    }
+    if (request.getListsChildren()) {
+      Set<NodeId> children = new LinkedHashSet<>();
+      for (Iterator<Edge> edges = reader.getEdges().iterateWithFormer(node, 0); edges.hasNext(); ) {
+        children.add(edges.next().child());
+        MemberCollector.checkNodeCount(children.size());
+      }
+      children.forEach(child -> result.addChildren(child.toBytes()));
+    }
+    for (ReferenceWrite reference : reader.readReferences(node, 0)) {
+      Writer writer = Writer.of(reference.getWriter());
+      // A merge marks its survivor with a reference from itself.
+      if (writer.kind() == OperationKind.MERGE
+          && reference.getSourcesList().contains(node.toBytes())) {
+        result.addMerges(writer.toCommittedOperation(node.toBytes()));
+      }
+    }
+    return result.build();
+  }
+}

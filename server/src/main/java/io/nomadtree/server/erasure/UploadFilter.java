@@ -1,0 +1,143 @@
+package io.nomadtree.server.erasure;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.WireFormat;
+import io.nomadtree.protocol.ErasureNotice;
+import io.nomadtree.protocol.Operation;
+import io.nomadtree.protocol.OutboxRecord;
+import io.nomadtree.protocol.Transaction;
+import io.nomadtree.protocol.Verdict;
+import io.nomadtree.server.proto.StoredErasure;
+import io.nomadtree.server.proto.UploadRequest;
+import io.nomadtree.server.proto.UploadResponse;
+import io.nomadtree.server.redaction.Redaction;
+import io.nomadtree.server.redaction.TransactionRedactor;
+import java.io.IOException;
+import java.util.Collection;
+import java.util.LinkedHashSet;
+import java.util.SequencedCollection;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Redacts the transactions that arrive at a home shard, and tells their store of erasures. */
+record UploadFilter(ErasureRegistry registry) {
+  private static final int MAX_NOTICE_KEY_COUNT = 4096;
+
+  /** What decides whether an erasure applies to a transaction that has no verdict. */
+  private record Head(long base, boolean beginsWithResolve) {
+    /** Until the rewrite has ended, a retry can be the copy of a stored transaction with values. */
+    boolean isSubjectTo(StoredErasure erasure) {
+      return base < erasure.getTimestamp() || (beginsWithResolve && erasure.getRevision() == 0);
+    }
+  }
+
+  UploadRequest redactUpload(UploadRequest request) {
+    if (registry.getLastTimestamp() == 0) {
+      return request;
+    }
+    UploadRequest.Builder redacted = null;
+    for (int index = 0; index < request.getTransactionsCount(); index++) {
+      ByteString bytes = redactSerialized(request.getTransactions(index));
+      if (bytes != null) {
+        redacted = redacted != null ? redacted : request.toBuilder();
+        redacted.setTransactions(index, bytes);
+      }
+    }
+    return redacted != null ? redacted.build() : request;
+  }
+
+  /** Returns null if it stays as it is. The coordinator rejects what cannot be parsed. */
+  private @Nullable ByteString redactSerialized(ByteString bytes) {
+    try {
+      Head head = readHead(bytes);
+      if (head.base >= registry.getLastTimestamp()
+          && !(head.beginsWithResolve && registry.hasUnrewritten())) {
+        return null;
+      }
+      Collection<StoredErasure> erasures = registry.listCandidates(bytes, head::isSubjectTo);
+      if (erasures.isEmpty()) {
+        return null;
+      }
+      Transaction original = Transaction.parseFrom(bytes);
+      Transaction result = original;
+      for (StoredErasure erasure : erasures) {
+        result =
+            new TransactionRedactor(
+                    registry.loadRedaction(erasure), result, Verdict.getDefaultInstance())
+                .redact(/* isResolved= */ false);
+      }
+      return result.equals(original) ? null : result.toByteString();
+    } catch (IOException _) {
+      return null;
+    }
+  }
+
+  /** Reads up to the first operation, which follows the base in protobuf's usual order. */
+  private static Head readHead(ByteString bytes) throws IOException {
+    CodedInputStream input = bytes.newCodedInput();
+    long base = 0;
+    boolean hasOperation = false;
+    boolean beginsWithResolve = false;
+    for (int tag; (base == 0 || !hasOperation) && (tag = input.readTag()) != 0; ) {
+      int number = WireFormat.getTagFieldNumber(tag);
+      if (number == Transaction.BASE_FIELD_NUMBER) {
+        base = input.readFixed64();
+      } else if (number == Transaction.OPERATIONS_FIELD_NUMBER && !hasOperation) {
+        hasOperation = true;
+        int length = input.readRawVarint32();
+        int start = input.getTotalBytesRead();
+        input.skipRawBytes(length);
+        beginsWithResolve =
+            length > 0 && bytes.byteAt(start) >> 3 == Operation.RESOLVE_FIELD_NUMBER;
+      } else {
+        input.skipField(tag);
+      }
+    }
+    return new Head(base, beginsWithResolve);
+  }
+
+  /** Adds the notice for the store that has sent {@code request}, if it lacks an erasure. */
+  UploadResponse addNotice(UploadRequest request, UploadResponse response) {
+    if (!request.hasErasures() || registry.getLastTimestamp() == 0 || response.getIsRevoked()) {
+      return response;
+    }
+    SequencedCollection<StoredErasure> erasures =
+        registry.listRevisedAfter(request.getErasures().getRevision());
+    if (erasures.isEmpty()) {
+      return response;
+    }
+    ErasureNotice.Builder notice = ErasureNotice.newBuilder();
+    Set<Long> keys = new LinkedHashSet<>();
+    for (StoredErasure erasure : erasures) {
+      notice
+          .setRevision(erasure.getRevision())
+          .setNeedsWholeDownload(notice.getNeedsWholeDownload() || erasure.getIsRemovalLost());
+      if (keys.size() <= MAX_NOTICE_KEY_COUNT) {
+        keys.addAll(erasure.getPlacementKeysList());
+      }
+    }
+    if (keys.size() <= MAX_NOTICE_KEY_COUNT) {
+      notice.addAllPlacementKeys(keys);
+    }
+    for (OutboxRecord record : request.getErasures().getRecordsList()) {
+      OutboxRecord redacted = record;
+      for (StoredErasure erasure : erasures) {
+        redacted = redactRecord(registry.loadRedaction(erasure), redacted);
+      }
+      if (!redacted.equals(record)) {
+        notice.addRecords(redacted);
+      }
+    }
+    return response.toBuilder()
+        .setErasures(notice)
+        .setMinimumWatermark(Math.max(response.getMinimumWatermark(), notice.getRevision()))
+        .build();
+  }
+
+  private static OutboxRecord redactRecord(Redaction redaction, OutboxRecord record) {
+    return DecidedRedactor.isSubjectTo(redaction, record)
+        ? DecidedRedactor.redact(redaction, record, record.getIsResolved())
+        : record;
+  }
+}

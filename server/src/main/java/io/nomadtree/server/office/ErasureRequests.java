@@ -1,0 +1,258 @@
+package io.nomadtree.server.office;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.nomadtree.core.NodeId;
+import io.nomadtree.core.NomadtreeException;
+import io.nomadtree.protocol.ErrorCode;
+import io.nomadtree.server.auth.Grants;
+import io.nomadtree.server.erasure.ErasureCalls;
+import io.nomadtree.server.erasure.Remover;
+import io.nomadtree.server.json.Arguments;
+import io.nomadtree.server.json.Json;
+import io.nomadtree.server.proto.ErasureDocument;
+import io.nomadtree.server.proto.ErasureMark;
+import io.nomadtree.server.proto.ErasureProgress;
+import io.nomadtree.server.proto.ErasureReport;
+import io.nomadtree.server.proto.ErasureRequest;
+import io.nomadtree.server.proto.ErasureResponse;
+import io.nomadtree.server.proto.LaggingStores;
+import io.nomadtree.server.proto.StoredErasure;
+import io.nomadtree.server.rpc.Futures;
+import io.nomadtree.server.rules.RuleParser;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.Comparator;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.UUID;
+
+/** The requests of docs/office/erasure.md. */
+final class ErasureRequests {
+  private static final int MAX_FIELD_COUNT = 100;
+  private static final int MAX_REASON_LENGTH = 200;
+  private static final int DEFAULT_LISTED_COUNT = 100;
+  private static final int MAX_LISTED_COUNT = 100_000;
+  private static final long POLL_MILLIS = 50;
+  private static final long MAX_WAIT_MILLIS = 5000;
+
+  private ErasureRequests() {}
+
+  /** Returns once late work is redacted and the archive lists the erasure, or after a timeout. */
+  static ObjectNode erase(ClusterAccess cluster, Arguments request, IdempotencyKeys keys) {
+    cluster.checkAdministrator();
+    String key = request.getText("idempotencyKey", UUID.randomUUID().toString());
+    StoredErasure.Builder erasure =
+        StoredErasure.newBuilder()
+            .setId(keys.deriveId(cluster, "erasure\n" + key).getNonce())
+            .addAllFields(parseFields(request))
+            .setReason(parseReason(request))
+            .setAuthor(cluster.principal().subject())
+            .setGrants(Grants.toGrantSet(cluster.principal()).toByteString());
+    boolean isDryRun = request.getFlag("dryRun");
+    ErasureResponse known =
+        callRoot(cluster, ErasureRequest.newBuilder().setReadReport(erasure.getId()));
+    if (known.hasReport() && !isDryRun) {
+      checkRepetition(known.getReport().getErasure(), erasure, request, key);
+      return awaitAcceptance(cluster, known.getReport());
+    }
+
+    NodeId node = resolveTarget(cluster, request.getText("node"), erasure.getFieldsCount() == 0);
+    Remover remover =
+        new Remover(createCalls(cluster), cluster.reads().clock(), new SecureRandom()::nextLong);
+    ErasureDocument document =
+        ClusterAccess.await(
+            remover.removeValues(erasure.setNode(node.toBytes()).build(), isDryRun));
+    if (isDryRun) {
+      return ErasureFormatter.formatPlan(
+          document.getErasure(), listFieldsWithValues(cluster, document.getErasure()));
+    }
+    return awaitAcceptance(
+        cluster, callRoot(cluster, ErasureRequest.newBuilder().setRegister(document)).getReport());
+  }
+
+  static ObjectNode listErasures(ClusterAccess cluster, Arguments request) {
+    cluster.checkSupportOrAdministrator();
+    int maxCount = request.getLimit(DEFAULT_LISTED_COUNT, MAX_LISTED_COUNT);
+    List<ErasureReport> reports = new ArrayList<>();
+    // No ID is 0.
+    for (long after = 0; ; after = reports.getLast().getErasure().getId()) {
+      if (!reports.addAll(
+          callRoot(cluster, ErasureRequest.newBuilder().setListAfter(after)).getListList())) {
+        break;
+      }
+    }
+    reports.sort(Comparator.comparingLong(report -> -report.getErasure().getTimestamp()));
+    ObjectNode reply = Json.createObject().put("count", reports.size());
+    ArrayNode erasures = reply.putArray("erasures");
+    reports.stream()
+        .limit(maxCount)
+        .forEach(
+            report -> erasures.add(ErasureFormatter.formatSummary(cluster, report.getErasure())));
+    return reply;
+  }
+
+  static ObjectNode readReport(ClusterAccess cluster, Arguments request) {
+    cluster.checkSupportOrAdministrator();
+    long id = parseId(request);
+    ErasureResponse response = callRoot(cluster, ErasureRequest.newBuilder().setReadReport(id));
+    if (!response.hasReport()) {
+      throw new NomadtreeException(
+          ErrorCode.NOT_FOUND, "erasure " + request.getText("id") + " does not exist");
+    }
+    return formatReport(cluster, response.getReport());
+  }
+
+  static ObjectNode exportErasure(ClusterAccess cluster, Arguments request) {
+    cluster.checkAdministrator();
+    ErasureDocument document =
+        callRoot(cluster, ErasureRequest.newBuilder().setReadDocument(parseId(request)))
+            .getDocument();
+    return Json.createObject()
+        .put("id", request.getText("id"))
+        .put("document", Base64.getEncoder().encodeToString(document.toByteArray()));
+  }
+
+  static ObjectNode expireArchive(ClusterAccess cluster, Arguments request) {
+    cluster.checkAdministrator();
+    ErasureRequest.Builder expiry = ErasureRequest.newBuilder().setExpireArchive(parseId(request));
+    for (long waitedMillis = 0; waitedMillis < MAX_WAIT_MILLIS; waitedMillis += POLL_MILLIS) {
+      ErasureReport report = callRoot(cluster, expiry).getReport();
+      ErasureProgress progress = report.getErasure().getProgress();
+      if (progress.getExpiresArchive() || progress.getCompletedAt() != 0) {
+        return formatReport(cluster, report);
+      }
+      cluster.sleep(POLL_MILLIS);
+    }
+    throw Futures.createUnavailable("the root's shard has not stored the request yet; repeat it");
+  }
+
+  /**
+   * Adds the erasures that have removed values from the history of {@code node}, if there are any.
+   */
+  static void addMarks(ClusterAccess cluster, NodeId node, ObjectNode history) {
+    for (ErasureMark mark : ClusterAccess.await(createCalls(cluster).readMarks(List.of(node), 0))) {
+      mark.getFieldsList().forEach(name -> history.withArrayProperty("erasedFields").add(name));
+      if (mark.getFieldsCount() == 0) {
+        history.put("erased", true);
+      }
+    }
+  }
+
+  private static List<String> parseFields(Arguments request) {
+    if (!request.hasKey("fields")) {
+      return List.of();
+    }
+    List<String> fields =
+        request.getList("fields").stream()
+            .map(name -> Arguments.toText(name, "a field name"))
+            .distinct()
+            .sorted()
+            .toList();
+    if (fields.isEmpty() || fields.size() > MAX_FIELD_COUNT || fields.contains("")) {
+      throw Arguments.createMalformed(
+          "\"fields\" must have 1 to %d non-empty names; leave it out to erase the whole subtree"
+              .formatted(MAX_FIELD_COUNT));
+    }
+    return fields;
+  }
+
+  private static String parseReason(Arguments request) {
+    String reason = request.getText("reason");
+    if (reason.isBlank() || reason.length() > MAX_REASON_LENGTH) {
+      throw Arguments.createMalformed(
+          "\"reason\" must have 1 to %d characters".formatted(MAX_REASON_LENGTH));
+    }
+    return reason;
+  }
+
+  private static long parseId(Arguments request) {
+    String id = request.getText("id");
+    if (!id.matches("[0-9a-fA-F]{16}")) {
+      throw Arguments.createMalformed("\"id\" must be the 16 hexadecimal digits of an erasure");
+    }
+    return HexFormat.fromHexDigitsToLong(id);
+  }
+
+  /** A path cannot be compared, because the first request can have erased its last name. */
+  private static void checkRepetition(
+      StoredErasure stored, StoredErasure.Builder requested, Arguments request, String key) {
+    String node = request.getText("node");
+    if (!stored.getFieldsList().equals(requested.getFieldsList())
+        || !stored.getReason().equals(requested.getReason())
+        || (!node.startsWith("/") && !stored.getNode().equals(NodeId.parse(node).toBytes()))) {
+      throw new NomadtreeException(
+          ErrorCode.ID_REUSED,
+          "idempotencyKey \"%s\" was used before with another erasure".formatted(key));
+    }
+  }
+
+  /** A former path could select another person's node, so an ended node needs its ID. */
+  private static NodeId resolveTarget(ClusterAccess cluster, String selector, boolean isWhole) {
+    long timestamp = cluster.getLatestTimestamp();
+    NodeId node;
+    try {
+      node = cluster.resolveNode(selector, timestamp);
+    } catch (NomadtreeException e) {
+      if (e.getCode() != ErrorCode.NOT_FOUND) {
+        throw e;
+      }
+      throw new NomadtreeException(
+          ErrorCode.NOT_FOUND,
+          "path %s does not exist; node %s had it last, so check that node's history and erase it by its ID"
+              .formatted(selector, cluster.resolveLastHolder(selector, timestamp)),
+          e);
+    }
+    if ((node.isRoot() && isWhole) || node.equals(RuleParser.NODE)) {
+      throw Arguments.createMalformed("the root and the node of the rules cannot be erased");
+    }
+    return node;
+  }
+
+  /** Shows a misspelled name in a dry run. */
+  private static List<String> listFieldsWithValues(ClusterAccess cluster, StoredErasure erasure) {
+    NodeId node = NodeId.of(erasure.getNode());
+    return ClusterAccess.await(createCalls(cluster).listFields(node, erasure.getTimestamp()));
+  }
+
+  private static ObjectNode awaitAcceptance(ClusterAccess cluster, ErasureReport first) {
+    ErasureReport report = first;
+    for (long waitedMillis = 0;
+        !isAccepted(report) && waitedMillis < MAX_WAIT_MILLIS;
+        waitedMillis += POLL_MILLIS) {
+      cluster.sleep(POLL_MILLIS);
+      report =
+          callRoot(cluster, ErasureRequest.newBuilder().setReadReport(first.getErasure().getId()))
+              .getReport();
+    }
+    return formatReport(cluster, report);
+  }
+
+  private static boolean isAccepted(ErasureReport report) {
+    return report.getErasure().getThrough() != 0
+        && (!report.hasIsListedInArchive() || report.getIsListedInArchive());
+  }
+
+  private static ObjectNode formatReport(ClusterAccess cluster, ErasureReport report) {
+    long revision = report.getErasure().getRevision();
+    List<LaggingStores> stores =
+        ClusterAccess.await(
+                createCalls(cluster)
+                    .callAll(
+                        ErasureRequest.newBuilder()
+                            .setListDevices(revision != 0 ? revision : Long.MAX_VALUE)))
+            .stream()
+            .map(ErasureResponse::getDevices)
+            .toList();
+    return ErasureFormatter.formatReport(cluster, report, stores);
+  }
+
+  private static ErasureResponse callRoot(ClusterAccess cluster, ErasureRequest.Builder request) {
+    return ClusterAccess.await(createCalls(cluster).callRoot(request));
+  }
+
+  private static ErasureCalls createCalls(ClusterAccess cluster) {
+    return new ErasureCalls(cluster.reads().router());
+  }
+}

@@ -1,0 +1,89 @@
+package io.nomadtree.server.redaction;
+
+import com.google.protobuf.ByteString;
+import io.nomadtree.core.NodeId;
+import io.nomadtree.server.proto.ErasureDocument;
+import io.nomadtree.server.proto.StoredErasure;
+import java.util.Collection;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/** What one erasure removes: fields of some nodes, or all their fields and names. Immutable. */
+public final class Redaction {
+  private final StoredErasure erasure;
+  private final byte[] nodes;
+  private final Set<String> fields;
+
+  public Redaction(ErasureDocument document) {
+    erasure = document.getErasure();
+    nodes = document.getNodes().toByteArray();
+    fields = Set.copyOf(erasure.getFieldsList());
+  }
+
+  /** Returns the {@code nodes} of an {@link ErasureDocument}. */
+  public static ByteString encodeNodes(Collection<NodeId> nodes) {
+    return ByteString.copyFrom(nodes.stream().sorted().map(NodeId::toBytes).toList());
+  }
+
+  /** Returns the name that replaces an erased one. */
+  static String getErasedName(NodeId node, String name) {
+    return name.isEmpty() ? name : node.toString();
+  }
+
+  public StoredErasure getErasure() {
+    return erasure;
+  }
+
+  /** Returns the timestamp of the last commit that is redacted whatever its base. */
+  public long getThrough() {
+    return Math.max(erasure.getTimestamp(), erasure.getThrough());
+  }
+
+  public List<NodeId> listNodes() {
+    return IntStream.range(0, getNodeCount()).mapToObj(this::getNode).toList();
+  }
+
+  public boolean isWhole() {
+    return fields.isEmpty();
+  }
+
+  public boolean containsNode(NodeId node) {
+    int low = 0;
+    int high = getNodeCount() - 1;
+    while (low <= high) {
+      int middle = (low + high) >>> 1;
+      int order = getNode(middle).compareTo(node);
+      if (order == 0) {
+        return true;
+      }
+      if (order < 0) {
+        low = middle + 1;
+      } else {
+        high = middle - 1;
+      }
+    }
+    return false;
+  }
+
+  public boolean erasesField(NodeId node, String field) {
+    return (isWhole() || fields.contains(field)) && containsNode(node);
+  }
+
+  public boolean erasesNode(NodeId node) {
+    return isWhole() && containsNode(node);
+  }
+
+  /** The ID of an ensured node derives from its name, so that name stays. */
+  public boolean erasesName(NodeId node) {
+    return !node.isEnsured() && erasesNode(node);
+  }
+
+  private int getNodeCount() {
+    return nodes.length / NodeId.BYTE_COUNT;
+  }
+
+  private NodeId getNode(int index) {
+    return NodeId.read(nodes, index * NodeId.BYTE_COUNT);
+  }
+}

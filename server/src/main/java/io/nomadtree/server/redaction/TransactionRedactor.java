@@ -1,0 +1,272 @@
+package io.nomadtree.server.redaction;
+
+import com.google.protobuf.ByteString;
+import io.nomadtree.core.FieldRules;
+import io.nomadtree.core.NodeId;
+import io.nomadtree.core.Operations;
+import io.nomadtree.core.Values;
+import io.nomadtree.protocol.Add;
+import io.nomadtree.protocol.Expect;
+import io.nomadtree.protocol.Insert;
+import io.nomadtree.protocol.Operation;
+import io.nomadtree.protocol.Redirect;
+import io.nomadtree.protocol.Rename;
+import io.nomadtree.protocol.SetField;
+import io.nomadtree.protocol.Transaction;
+import io.nomadtree.protocol.Value;
+import io.nomadtree.protocol.Verdict;
+import io.nomadtree.protocol.VerdictStatus;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Removes erased values from one transaction, by the table in docs/office/erasure.md. The result is
+ * well-formed if the transaction was, and keeps its operation indexes and node IDs. For one use.
+ */
+public final class TransactionRedactor {
+  /** What an {@code expect} requires in place of an erased predicate, so that it is false. */
+  private static final Value ERASED_EXPECTATION = Values.ofText("(erased)");
+
+  private final Redaction redaction;
+  private final Transaction transaction;
+  private final Verdict verdict;
+
+  /** The nodes that the transaction would create below the erased ones. */
+  private final Set<NodeId> descendants = new HashSet<>();
+
+  private boolean erasesDescendants;
+
+  /** {@code verdict} is the default instance if the transaction has none. */
+  public TransactionRedactor(Redaction redaction, Transaction transaction, Verdict verdict) {
+    this.redaction = redaction;
+    this.transaction = transaction;
+    this.verdict = verdict;
+    if (redaction.isWhole() && isFailure(verdict)) {
+      collectDescendants();
+    }
+  }
+
+  private static boolean isFailure(Verdict verdict) {
+    return verdict.getStatus() == VerdictStatus.REFUSED
+        || verdict.getStatus() == VerdictStatus.INVALID;
+  }
+
+  /** Returns whether it has failed, and has values of new nodes below the erased ones. */
+  public boolean hasDescendantValues() {
+    return !descendants.isEmpty() && !redact(true).equals(redact(false));
+  }
+
+  /**
+   * Returns the transaction without erased values.
+   *
+   * @param isResolved whether nobody can retry the work, so that the nodes which it failed to
+   *     create below the erased ones are erased too
+   */
+  public Transaction redact(boolean isResolved) {
+    erasesDescendants = isResolved;
+    Transaction.Builder result = transaction.toBuilder();
+    boolean insertsErasedNode = false;
+    for (int index = 0; index < transaction.getOperationsCount(); index++) {
+      Operation operation = transaction.getOperations(index);
+      result.setOperations(index, redactOperation(index, operation));
+      NodeId inserted = operation.hasInsert() ? findCreatedNode(index, operation) : null;
+      insertsErasedNode |= inserted != null && erasesNode(inserted);
+    }
+    if (insertsErasedNode && !transaction.getMetadata().getBusinessKey().isEmpty()) {
+      result.getMetadataBuilder().clearBusinessKey();
+    }
+    return result.build().equals(transaction) ? transaction : markRedacted(result);
+  }
+
+  /** For a commit that has inserted an erased node, and whose operations are pruned. */
+  public static Transaction removeBusinessKey(Transaction pruned) {
+    if (pruned.getMetadata().getBusinessKey().isEmpty()) {
+      return pruned;
+    }
+    return markRedacted(
+        pruned.toBuilder().setMetadata(pruned.getMetadata().toBuilder().clearBusinessKey()));
+  }
+
+  /** Returns the verdict of a redacted transaction, without what can quote a value or a name. */
+  public static Verdict redactVerdict(Verdict verdict) {
+    Verdict.Builder result = verdict.toBuilder().clearFoundValue();
+    if (verdict.hasError()) {
+      result.getErrorBuilder().setMessage("an erasure has removed the message");
+    }
+    return result.build();
+  }
+
+  /** Returns whether an operation names an erased value, even one that it does not hold. */
+  public boolean namesErasedValue(int index) {
+    if (index < 0 || index >= transaction.getOperationsCount()) {
+      return false;
+    }
+    Operation operation = transaction.getOperations(index);
+    FieldRules.FieldOperation access = FieldRules.getFieldOperation(operation);
+    NodeId renamed = toNode(operation.getRename().getNode());
+    return access != null
+        ? erasesField(index, access.node(), access.field())
+        : renamed != null && erasesName(renamed);
+  }
+
+  private static Transaction markRedacted(Transaction.Builder transaction) {
+    transaction.getMetadataBuilder().setIsRedacted(true);
+    return transaction.build();
+  }
+
+  private void collectDescendants() {
+    for (int index = 0; index < transaction.getOperationsCount(); index++) {
+      Operation operation = transaction.getOperations(index);
+      NodeId parent = toNode(getParent(operation));
+      NodeId created = findCreatedNode(index, operation);
+      if (parent != null
+          && created != null
+          && (redaction.containsNode(parent) || descendants.contains(parent))) {
+        descendants.add(created);
+      }
+    }
+  }
+
+  private Operation redactOperation(int index, Operation operation) {
+    Operation.Builder result = operation.toBuilder();
+    if (operation.hasInsert()) {
+      NodeId node = findCreatedNode(index, operation);
+      return node == null
+          ? operation
+          : result.setInsert(redactInsert(node, operation.getInsert())).build();
+    }
+    if (operation.hasAdd()) {
+      result.getAddBuilder().getOtherwiseBuilderList().forEach(this::redactFallback);
+    } else if (operation.hasExpect()) {
+      result.getExpectBuilder().getOtherwiseBuilderList().forEach(this::redactFallback);
+    }
+    if (!namesErasedValue(index)) {
+      return result.build();
+    }
+    switch (operation.getKindCase()) {
+      case SET ->
+          result.setSet(
+              holdsValue(operation.getSet()) ? toRemoval(operation.getSet()) : operation.getSet());
+      case REPOINT -> result.setSet(toRemoval(operation.getRepoint()));
+      case MAX -> result.setSet(toRemoval(operation.getMax()));
+      case MIN -> result.setSet(toRemoval(operation.getMin()));
+      case ADD -> redactAdd(result);
+      case EXPECT -> redactExpect(result.getExpectBuilder());
+      case RENAME -> redactRename(result.getRenameBuilder());
+      default -> {}
+    }
+    return result.build();
+  }
+
+  private Insert redactInsert(NodeId node, Insert insert) {
+    Insert.Builder result = insert.toBuilder().clearFields();
+    insert.getFieldsList().stream()
+        .filter(field -> !erasesField(node, field.getName()))
+        .forEach(result::addFields);
+    if (erasesName(node)) {
+      result.setName(Redaction.getErasedName(node, insert.getName()));
+    }
+    return result.build();
+  }
+
+  private void redactFallback(SetField.Builder set) {
+    NodeId node = toNode(set.getNode());
+    if (node != null && erasesField(node, set.getField()) && !Values.isAbsent(set.getValue())) {
+      set.setValue(Values.ABSENT);
+    }
+  }
+
+  private static boolean holdsValue(SetField set) {
+    return !Values.isAbsent(set.getValue())
+        || !Values.isAbsent(set.getObserved())
+        || set.hasObservedHash();
+  }
+
+  /** It has observed no value, so it overwrites none that was entered after the erasure. */
+  private static SetField toRemoval(SetField set) {
+    return SetField.newBuilder()
+        .setNode(set.getNode())
+        .setField(set.getField())
+        .setValue(Values.ABSENT)
+        .setObserved(Values.ABSENT)
+        .build();
+  }
+
+  private static void redactAdd(Operation.Builder operation) {
+    Add add = operation.getAdd();
+    if (add.getMin().isEmpty() && add.getMax().isEmpty()) {
+      operation.setSet(
+          toRemoval(SetField.newBuilder().setNode(add.getNode()).setField(add.getField()).build()));
+      return;
+    }
+    Expect.Builder expect =
+        Expect.newBuilder()
+            .setNode(add.getNode())
+            .setField(add.getField())
+            .setEquals(ERASED_EXPECTATION)
+            .addAllOtherwise(add.getOtherwiseList());
+    if (add.hasPredictsFallback()) {
+      expect.setPredictsFallback(add.getPredictsFallback());
+    }
+    operation.setExpect(expect);
+  }
+
+  private static void redactExpect(Expect.Builder expect) {
+    if (expect.hasMin() || expect.hasMax() || !Values.isAbsent(expect.getEquals())) {
+      expect.clearMin().clearMax().setEquals(ERASED_EXPECTATION);
+    }
+  }
+
+  private static void redactRename(Rename.Builder rename) {
+    NodeId node = NodeId.of(rename.getNode());
+    rename.setName(Redaction.getErasedName(node, rename.getName()));
+    if (rename.hasObservedName()) {
+      rename.setObservedName(Redaction.getErasedName(node, rename.getObservedName()));
+    }
+  }
+
+  /** A merge can have forwarded the operation to an erased node. */
+  private boolean erasesField(int index, ByteString encodedNode, String field) {
+    Stream<ByteString> targets =
+        verdict.getRedirectsList().stream()
+            .filter(
+                redirect ->
+                    redirect.getOperationIndex() == index && redirect.getFrom().equals(encodedNode))
+            .map(Redirect::getTo);
+    return Stream.concat(Stream.of(encodedNode), targets)
+        .map(TransactionRedactor::toNode)
+        .anyMatch(node -> node != null && erasesField(node, field));
+  }
+
+  private boolean erasesField(NodeId node, String field) {
+    return redaction.erasesField(node, field) || erasesNode(node);
+  }
+
+  private boolean erasesName(NodeId node) {
+    return !node.isEnsured() && erasesNode(node);
+  }
+
+  private boolean erasesNode(NodeId node) {
+    return redaction.erasesNode(node) || (erasesDescendants && descendants.contains(node));
+  }
+
+  /** Returns null also for a malformed operation, which a stored failure can have. */
+  private @Nullable NodeId findCreatedNode(int index, Operation operation) {
+    ByteString givenId = operation.getInsert().getId();
+    return toNode(getParent(operation)) == null || (!givenId.isEmpty() && toNode(givenId) == null)
+        ? null
+        : Operations.findCreatedNode(transaction.getId(), index, operation);
+  }
+
+  private static ByteString getParent(Operation operation) {
+    return operation.hasEnsure()
+        ? operation.getEnsure().getParent()
+        : operation.getInsert().getParent();
+  }
+
+  private static @Nullable NodeId toNode(ByteString bytes) {
+    return bytes.size() == NodeId.BYTE_COUNT ? NodeId.of(bytes) : null;
+  }
+}

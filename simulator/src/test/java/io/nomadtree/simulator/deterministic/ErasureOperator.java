@@ -1,0 +1,94 @@
+package io.nomadtree.simulator.deterministic;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.nomadtree.core.NodeId;
+import io.nomadtree.server.auth.Grants;
+import io.nomadtree.server.erasure.ErasureCalls;
+import io.nomadtree.server.erasure.Remover;
+import io.nomadtree.server.proto.ErasureDocument;
+import io.nomadtree.server.proto.ErasureProgress;
+import io.nomadtree.server.proto.ErasureReport;
+import io.nomadtree.server.proto.ErasureRequest;
+import io.nomadtree.server.proto.ErasureResponse;
+import io.nomadtree.server.proto.StoredErasure;
+import io.nomadtree.server.simulation.Simulation;
+import io.nomadtree.server.sync.NodeCore;
+import java.util.List;
+import java.util.function.Predicate;
+
+/** Requests erasures as the back office does, and searches the simulated disks for what remains. */
+record ErasureOperator(Simulation simulation, SimulatedCluster cluster) {
+  private static final long TIMEOUT_MILLIS = 300_000;
+
+  /**
+   * Returns once the values are gone from the current tree. Without fields, it erases the subtree.
+   */
+  StoredErasure erase(NodeId node, String... fields) {
+    StoredErasure request =
+        StoredErasure.newBuilder()
+            .setId(simulation.getRandom().nextLong())
+            .setNode(node.toBytes())
+            .addAllFields(List.of(fields))
+            .setAuthor(SimulatedCluster.OPERATOR.subject())
+            .setGrants(Grants.toGrantSet(SimulatedCluster.OPERATOR).toByteString())
+            .build();
+    ErasureDocument document =
+        cluster.call(
+            (core, _) ->
+                new Remover(
+                        createCalls(core),
+                        core.getReadServices().clock(),
+                        simulation.getRandom()::nextLong)
+                    .removeValues(request, /* isDryRun= */ false));
+    return callRoot(ErasureRequest.newBuilder().setRegister(document)).getReport().getErasure();
+  }
+
+  ErasureReport readReport(StoredErasure erasure) {
+    return callRoot(ErasureRequest.newBuilder().setReadReport(erasure.getId())).getReport();
+  }
+
+  ErasureDocument readDocument(StoredErasure erasure) {
+    return callRoot(ErasureRequest.newBuilder().setReadDocument(erasure.getId())).getDocument();
+  }
+
+  void expireArchive(StoredErasure erasure) {
+    callRoot(ErasureRequest.newBuilder().setExpireArchive(erasure.getId()));
+  }
+
+  StoredErasure awaitRewrite(StoredErasure erasure) {
+    return awaitProgress(
+        erasure, progress -> progress.getRewrittenAt() != 0 && progress.getIsInstalled(), () -> {});
+  }
+
+  /** Runs {@code step} before each poll. */
+  StoredErasure awaitProgress(
+      StoredErasure erasure, Predicate<ErasureProgress> condition, Runnable step) {
+    for (long deadline = simulation.getNowMillis() + TIMEOUT_MILLIS; ; simulation.runFor(500)) {
+      step.run();
+      ErasureReport report = readReport(erasure);
+      if (condition.test(report.getErasure().getProgress())) {
+        return report.getErasure();
+      }
+      assertThat(simulation.getNowMillis()).as("time of %s", report).isLessThan(deadline);
+    }
+  }
+
+  /** Returns the stores of all nodes whose files can have {@code text}. */
+  List<String> listCopies(String text) {
+    return simulation.getNodes().stream()
+        .flatMap(
+            node ->
+                node.getDisk().listStoresWithText(text).stream()
+                    .map(store -> "node " + node.getNodeId() + ": " + store))
+        .toList();
+  }
+
+  private ErasureResponse callRoot(ErasureRequest.Builder request) {
+    return cluster.call((core, _) -> createCalls(core).callRoot(request));
+  }
+
+  private static ErasureCalls createCalls(NodeCore core) {
+    return new ErasureCalls(core.getReadServices().router());
+  }
+}

@@ -1,0 +1,115 @@
+package io.nomadtree.simulator.deterministic;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.nomadtree.core.NodeId;
+import io.nomadtree.core.Placement;
+import io.nomadtree.protocol.EpochOrigin;
+import io.nomadtree.protocol.TransactionId;
+import io.nomadtree.protocol.VerdictStatus;
+import io.nomadtree.server.proto.EpochState;
+import io.nomadtree.server.proto.ErasureDocument;
+import io.nomadtree.server.proto.StoredErasure;
+import io.nomadtree.server.restore.BackupLoader;
+import io.nomadtree.server.restore.Cut;
+import io.nomadtree.server.simulation.MemoryObjectStore;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** Restores to a time before an erasure. */
+class ErasureRestoreScriptTest extends ErasureTestBase {
+  @Test
+  void appliesTheArchivesListToAnEarlierCutAndToResends() {
+    awaitBaseThrough(1);
+    long cut = commitAndArchive(office).getTimestamp();
+    SimulatedDevice offline = addSubscriber();
+    commit(rep, tx -> tx.set(customer, "phone", PHONE + "-lost"));
+    StoredErasure erasure = operator.awaitRewrite(operator.erase(customer, "phone"));
+    Target target = createTarget();
+
+    fleet.restoreCluster(
+        () -> target.restore(Cut.Target.ofTimestamp(cut)), target.simulation, target.cluster);
+
+    assertThat(target.reader.readTree(WHOLE_TREE).toString())
+        .doesNotContain(PHONE)
+        .contains("gold");
+    operator = new ErasureOperator(target.simulation, target.cluster);
+    complete(erasure);
+    assertThat(listCopies(target.store, PHONE)).isEmpty();
+    assertThat(getFields(offline, customer)).containsOnlyKeys("balance", "tier");
+    assertThat(rep.getDevice().getRefusals()).isEmpty();
+  }
+
+  @Test
+  void resendsAnErasedInsertWithoutItsValues() {
+    awaitBaseThrough(1);
+    long cut = commitAndArchive(office).getTimestamp();
+    NodeId[] lead = new NodeId[1];
+    commit(
+        rep,
+        tx ->
+            lead[0] =
+                tx.insert(west, "lead-name", Map.of("phone", "lead-phone"), Placement.SPREAD));
+    StoredErasure erasure = operator.awaitRewrite(operator.erase(lead[0]));
+    Target target = createTarget();
+
+    fleet.restoreCluster(
+        () -> target.restore(Cut.Target.ofTimestamp(cut)), target.simulation, target.cluster);
+
+    operator = new ErasureOperator(target.simulation, target.cluster);
+    complete(erasure);
+    assertThat(listCopies(target.store, "lead-")).isEmpty();
+  }
+
+  @Test
+  void appliesAGivenListToAnEarlierBackup() {
+    BackupOperator.Backup backup = source.createBackup();
+    StoredErasure erasure = operator.awaitRewrite(operator.erase(customer));
+
+    Target target = restoreBackup(backup, List.of(operator.readDocument(erasure)));
+
+    assertThat(target.reader.readTree(WHOLE_TREE).toString())
+        .doesNotContain(SECRET)
+        .contains("public-phone");
+    complete(erasure);
+    assertThat(listCopies(target.store, SECRET)).isEmpty();
+  }
+
+  @Test
+  void keepsTheErasuresOfALaterBackup() {
+    TransactionId late =
+        rep.getDevice().transact(tx -> tx.set(customer, "phone", PHONE + "-late")).id();
+    StoredErasure erasure = operator.awaitRewrite(operator.erase(customer, "phone"));
+    commit(office, tx -> tx.set(bolt, "note", "later"));
+
+    Target target = restoreBackup(source.createBackup(), List.of());
+
+    assertThat(getVerdict(rep, late).getStatus()).isEqualTo(VerdictStatus.COMMITTED);
+    complete(erasure);
+    assertThat(listCopies(target.store, PHONE)).isEmpty();
+  }
+
+  private Target restoreBackup(BackupOperator.Backup backup, List<ErasureDocument> erasures) {
+    Target target = new Target(new MemoryObjectStore(simulation), simulation.getNowMillis());
+    BackupLoader loader = target.operator.createLoader();
+    erasures.forEach(loader::addErasure);
+    fleet.restoreCluster(
+        () -> {
+          loader.beginRestore(
+              EpochState.newBuilder()
+                  .addOrigins(
+                      EpochOrigin.newBuilder()
+                          .setEpoch(2)
+                          .setParentEpoch(1)
+                          .setTimestamp(backup.timestamp()))
+                  .build());
+          backup.pages().forEach(page -> loader.getAwaiter().await(loader.sendPage(page)));
+          return loader.finishRestore(backup.horizon(), 0).getState().getOriginsList().getLast();
+        },
+        target.simulation,
+        target.cluster);
+    operator = new ErasureOperator(target.simulation, target.cluster);
+    return target;
+  }
+}
