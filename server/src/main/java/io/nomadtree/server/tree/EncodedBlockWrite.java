@@ -69,6 +69,24 @@ public final class EncodedBlockWrite {
     }
   }
 
+  /** Passes the nodes whose parent is in another partition to {@code action}. */
+  void forEachTop(Consumer<NodeId> action) {
+    // A migrated block does not list its outer parents.
+    boolean mayHaveTop = !transaction.changesTree();
+    for (WireReader input = message.copy();
+        !mayHaveTop && input.findField(BlockWrite.OUTER_PARENTS_FIELD_NUMBER); ) {
+      mayHaveTop = input.getNodeId().placementKey() != firstId.placementKey();
+    }
+    if (mayHaveTop) {
+      for (var node = new PackedNodeReader(NodePacker.toPacked(nodesFieldNumber, nodes), firstId);
+          node.nextNode(); ) {
+        if (node.getParent().placementKey() != firstId.placementKey()) {
+          action.accept(node.getId());
+        }
+      }
+    }
+  }
+
   public NodeId getFirstId() {
     return firstId;
   }

@@ -158,11 +158,15 @@ final class IndexUpdater {
             fingerprint -> cache.segments.openCursors(placementKey, segments, fingerprint));
     head.setIndexedThrough(through);
     update.setChangesIndex(true);
+    // A head without a summary has not seen these records.
+    PartitionTops tops = new PartitionTops(head);
     for (EncodedWrite record : records) {
+      tops.addRecord(record);
       if (record.isPrunable() && record.getTimestamp() > head.getLastPrunableWrite()) {
         head.setLastPrunableWrite(record.getTimestamp());
       }
     }
+    tops.serialize(head);
     LoadedHead tail = new LoadedHead(PartitionHead.getDefaultInstance());
     rest.takeCommits(NodeHistory.LATEST, RecordCursor.limitBytes(limits.getStepBytes()))
         .forEach(tail::addRecord);

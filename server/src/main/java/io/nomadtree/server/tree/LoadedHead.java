@@ -7,7 +7,8 @@ import java.util.List;
 
 /**
  * A {@link PartitionHead} without its rows, extended by the records that followed it. Any thread
- * reads the segments and the fingerprints. The rest needs the monitor of its {@link Partition}.
+ * reads the segments, the fingerprints and the tops. The rest needs the monitor of its {@link
+ * Partition}.
  */
 final class LoadedHead {
   private static final int FIXED_HEAP_BYTES = 200;
@@ -22,6 +23,7 @@ final class LoadedHead {
   final Fingerprints fingerprints;
 
   final RecentRecords recentRecords;
+  final PartitionTops tops;
   private final boolean needsSweep;
   private final long sweptThrough;
   private final int segmentHeapBytes;
@@ -41,6 +43,7 @@ final class LoadedHead {
     sweptThrough = stored.getSweptThrough();
     firstPrunableWrite = stored.getFirstPrunableWrite();
     lastPrunableWrite = stored.getLastPrunableWrite();
+    tops = new PartitionTops(stored);
     HeadSummary summary = stored.getSummary();
     fingerprints = new Fingerprints(summary.getFingerprints());
     through = Math.max(indexedThrough, summary.getThrough());
@@ -95,6 +98,7 @@ final class LoadedHead {
   void addRecord(EncodedWrite record) {
     recentRecords.add(record);
     fingerprints.addRecord(record);
+    tops.addRecord(record);
     tailBytes += record.getSerialized().size();
     tailRecordCount++;
     if (record.isPrunable()) {
@@ -135,6 +139,7 @@ final class LoadedHead {
     through = Math.max(through, finalThrough);
     recentRecords.trim(through, limits.getRecentRecordCount());
     PartitionHead.Builder stored = serializeIndex();
+    tops.serialize(stored);
     serializeTail(
         stored
             .getSummaryBuilder()

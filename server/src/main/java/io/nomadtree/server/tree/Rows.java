@@ -3,6 +3,7 @@ package io.nomadtree.server.tree;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.nomadtree.core.NodeId;
+import io.nomadtree.core.Timestamps;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -27,6 +28,13 @@ class Rows extends RowCache.Entry {
 
   /** The versions behind a field's newest are kept up to this size. */
   static final int MAX_EARLIER_VERSION_BYTES = 256;
+
+  /**
+   * In the heap, a busy field keeps more: a download reads it at a watermark in the recent past.
+   */
+  private static final int MAX_RECENT_VERSION_BYTES = 8 << 10;
+
+  private static final long RECENT_VERSION_AGE = Timestamps.fromDurationMillis(2000);
 
   private static final int BLOCK = 0;
   private static final int FIELD = 1;
@@ -261,6 +269,7 @@ class Rows extends RowCache.Entry {
       boolean dropsUnused, long horizon, int addedKeyCount, int addedBytes, int spareBytes) {
     RowTable rows = table;
     int[] keptRows = rows.listRows();
+    int[] keptCounts = new int[keptRows.length];
     // Readers can mark a row as used meanwhile, so each block is judged once.
     BitSet droppedRows = new BitSet();
     for (int row : keptRows) {
@@ -280,7 +289,12 @@ class Rows extends RowCache.Entry {
           };
       if (isKept) {
         keptRows[keyCount++] = row;
-        byteCount += copyChain(rows, row, horizon, MAX_EARLIER_VERSION_BYTES, null);
+        keptCounts[keyCount - 1] = countKeptRows(rows, row, horizon, spareBytes > 0);
+        for (int i = 0, kept = row;
+            i < keptCounts[keyCount - 1];
+            i++, kept = rows.getPrevious(kept)) {
+          byteCount += rows.getSize(kept);
+        }
       }
     }
     RowTable copy =
@@ -288,27 +302,46 @@ class Rows extends RowCache.Entry {
             keyCount + keyCount / 2 + addedKeyCount + spareBytes / MAX_EARLIER_VERSION_BYTES,
             byteCount + addedBytes + (spareBytes == 0 ? 0 : Math.max(spareBytes, byteCount / 2)));
     for (int i = 0; i < keyCount; i++) {
-      copy.publish(copyChain(rows, keptRows[i], horizon, MAX_EARLIER_VERSION_BYTES, copy));
+      copy.publish(copyChain(rows, keptRows[i], keptCounts[i], copy));
     }
     return copy;
   }
 
-  /**
-   * Copies {@code row} with as many earlier versions as fit in {@code maxEarlierBytes}, and returns
-   * its copy. Without a {@code target}, it returns their size.
-   */
-  private static int copyChain(
-      RowTable rows, int row, long horizon, int maxEarlierBytes, @Nullable RowTable target) {
-    int previous = rows.getPrevious(row);
-    boolean keepsPrevious =
-        previous != RowTable.NONE
-            && rows.getSize(previous) <= maxEarlierBytes
-            && (horizon == 0 || FieldVersion.readTimestamp(rows.getValue(row)) > horizon);
+  /** Returns how many rows of the chain from {@code newest} on a copy keeps. */
+  private static int countKeptRows(RowTable rows, int newest, long horizon, boolean keepsRecent) {
+    int count = 1;
+    int earlierBytes = 0;
+    long recentFrom = 0;
+    for (int row = newest, previous;
+        (previous = rows.getPrevious(row)) != RowTable.NONE;
+        row = previous) {
+      earlierBytes += rows.getSize(previous);
+      if (earlierBytes > MAX_EARLIER_VERSION_BYTES) {
+        if (!keepsRecent || earlierBytes > MAX_RECENT_VERSION_BYTES) {
+          break;
+        }
+        recentFrom =
+            recentFrom != 0 ? recentFrom : readTimestamp(rows, newest) - RECENT_VERSION_AGE;
+        if (readTimestamp(rows, row) <= recentFrom) {
+          break;
+        }
+      } else if (horizon != 0 && readTimestamp(rows, row) <= horizon) {
+        break;
+      }
+      count++;
+    }
+    return count;
+  }
+
+  private static long readTimestamp(RowTable rows, int versionRow) {
+    return FieldVersion.readTimestamp(rows.getValue(versionRow));
+  }
+
+  /** Copies {@code count} rows of the chain from {@code row} on, and returns the copy of that. */
+  private static int copyChain(RowTable rows, int row, int count, RowTable target) {
     int earlier =
-        keepsPrevious
-            ? copyChain(rows, previous, horizon, maxEarlierBytes - rows.getSize(previous), target)
-            : 0;
-    return target == null ? earlier + rows.getSize(row) : target.appendCopy(rows, row, earlier);
+        count == 1 ? RowTable.NONE : copyChain(rows, rows.getPrevious(row), count - 1, target);
+    return target.appendCopy(rows, row, earlier);
   }
 
   /** Returns an upper bound for the size of a field's rows. */

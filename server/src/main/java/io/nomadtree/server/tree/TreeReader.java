@@ -85,6 +85,14 @@ public final class TreeReader implements Ancestry, AutoCloseable {
     }
   }
 
+  /**
+   * Returns whether no other node of the partition of {@code node} has ever had a parent outside
+   * it, and {@code node} has or is the root.
+   */
+  public boolean isOnlyTop(NodeId node) {
+    return partitions.getPartition(node.placementKey()).head.tops.isOnlyTop(node);
+  }
+
   /** Returns whether a transaction has already inserted the block of {@code node}. */
   public boolean hasBlock(NodeId node) {
     return partitions.hasBlock(node);

@@ -16,6 +16,7 @@ import io.nomadtree.server.storage.WriteBatch;
 import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -338,6 +339,40 @@ class TreeStoreTest {
       assertThat(store.getLookupCount() - lookupCount).isLessThan(10);
       assertThat(edges.iterateWithFormer(NodeId.ROOT, 0)).toIterable().hasSize(childCount);
     }
+  }
+
+  @Test
+  void recentVersionOfABusyCounterIsReadFromTheRows() {
+    applyOrder(1);
+    assertThat(readBalances(1)).containsExactly("1");
+    for (long timestamp = 2; timestamp <= 400; timestamp++) {
+      tree.apply(createAddition(timestamp, 1));
+      long readCount = store.getCursorStepCount() + store.getLookupCount();
+      long watermark = Math.max(1, timestamp - 50);
+      assertThat(readBalances(watermark)).containsExactly(String.valueOf(watermark));
+      assertThat(store.getCursorStepCount() + store.getLookupCount()).isEqualTo(readCount);
+    }
+  }
+
+  @Test
+  void headKnowsWhetherASecondNodeHasHadAParentInAnotherPartition() {
+    PartitionWrite.Builder record = TreeFixture.createRecord(7, 1);
+    NodeId account = TreeFixture.addInsert(record, NodeId.ROOT, "account");
+    tree.apply(record.clearEdges());
+    record = TreeFixture.createRecord(7, 2);
+    NodeId order = TreeFixture.addInsert(record, account, "order");
+    tree.apply(record);
+    tree.compactAll(0);
+    tree.restart();
+    assertThat(Stream.of(account, order, NodeId.ROOT).map(tree.openReader()::isOnlyTop))
+        .containsExactly(true, false, true);
+
+    record = TreeFixture.createRecord(7, 3);
+    TreeFixture.addHeader(record, order, OperationKind.MOVE, NodeId.ROOT, "order");
+    tree.apply(record.clearEdges());
+
+    assertThat(Stream.of(account, order).map(tree.openReader()::isOnlyTop))
+        .containsExactly(false, false);
   }
 
   @Test
