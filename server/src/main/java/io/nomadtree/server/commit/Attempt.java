@@ -118,8 +118,8 @@ final class Attempt {
   /** All rounds and the decision use one map, because locks are recorded by shard. */
   private final ShardMap shardMap;
 
-  private final Facts facts;
-  private final Needs plan;
+  private final ReadSet facts;
+  private final ReadRequests plan;
   private final AncestorLoader ancestorLoader;
   private final Map<Integer, Integer> roundsByShard = new TreeMap<>();
   private final Map<Integer, Long> tokensByShard = new TreeMap<>();
@@ -152,7 +152,8 @@ final class Attempt {
     this.memoryReserver = memoryReserver;
     shardMap = router.getShardMap();
     ancestorLoader = new AncestorLoader(upload, router, shardMap, downShardIds);
-    facts = new Facts(upload.chunk(), ancestorLoader::isShardDown, ancestorLoader::isShardBlocked);
+    facts =
+        new ReadSet(upload.chunk(), ancestorLoader::isShardDown, ancestorLoader::isShardBlocked);
     facts.omitsOptionalFacts =
         upload.chunk().stream().anyMatch(QueuedTransaction::omitsOptionalFacts);
     plan = Planner.plan(upload.chunk(), facts, upload.context().getRules());
@@ -167,7 +168,7 @@ final class Attempt {
    *
    * @param earlier as {@link AttemptPlan#earlierFacts}
    */
-  Supplier<CompletableFuture<?>> createFirstRound(@Nullable Facts earlier) {
+  Supplier<CompletableFuture<?>> createFirstRound(@Nullable ReadSet earlier) {
     if (earlier != null) {
       plan.widenLocks(earlier.listHeldLocks());
       if (mode == AttemptPlan.Mode.REHEARSED) {
@@ -185,7 +186,7 @@ final class Attempt {
     return result;
   }
 
-  Facts getFacts() {
+  ReadSet getFacts() {
     return facts;
   }
 
@@ -210,7 +211,7 @@ final class Attempt {
   }
 
   private Supplier<CompletableFuture<?>> createRound(
-      Needs needs, boolean needsParents, boolean isOrdered) {
+      ReadRequests needs, boolean needsParents, boolean isOrdered) {
     Map<Integer, PrepareRequest> requests = new TreeMap<>();
     shardRounds = needs.encodeByShard(shardMap, mode == AttemptPlan.Mode.REHEARSAL);
     for (Map.Entry<Integer, ShardRound> round : shardRounds.entrySet()) {
@@ -241,7 +242,7 @@ final class Attempt {
 
   /** Completes once all shards have answered. */
   private CompletableFuture<?> sendRound(
-      Map<Integer, PrepareRequest> requests, Needs needs, boolean isOrdered) {
+      Map<Integer, PrepareRequest> requests, ReadRequests needs, boolean isOrdered) {
     List<CompletableFuture<Answer>> answers = new ArrayList<>();
     requests.forEach(
         (shardId, request) ->
@@ -327,7 +328,7 @@ final class Attempt {
     return timestamps;
   }
 
-  private void countFactBytes(Answer answer, Needs needs) {
+  private void countFactBytes(Answer answer, ReadRequests needs) {
     int byteCount = answer.response.getFacts().getSerializedSize();
     factBytes += byteCount;
     optionalFactBytes += needs.hasOptionalFacts ? byteCount : 0;
@@ -368,7 +369,7 @@ final class Attempt {
     Evaluator evaluator =
         new Evaluator(
             upload.context(), upload.chunk(), facts, createPredecessorLoader(), timestamps);
-    Needs needs = evaluator.getNeeds();
+    ReadRequests needs = evaluator.getNeeds();
     List<Evaluator.Outcome> outcomes = new ArrayList<>(timestamps.length);
     int completeCount = evaluateChunk(evaluator, timestamps, outcomes);
     if (needs.planNextRound()) {
@@ -433,7 +434,7 @@ final class Attempt {
    * The first conflict ends the attempt, so that the uploads below those nodes go on. Other nodes
    * can have leases by the next one, which so keeps its locks while it waits.
    */
-  private void awaitLeases(LeaseConflict conflict, Needs needs) {
+  private void awaitLeases(LeaseConflict conflict, ReadRequests needs) {
     if (upload.context().hasRevokedLeases().compareAndSet(false, true)) {
       throw conflict;
     }

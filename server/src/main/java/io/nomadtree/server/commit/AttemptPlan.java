@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  * @param earlierFacts those of the last attempt, whose locks this one takes in shard order
  * @param clashCount how many have timed out on a lock, or met a split
  */
-record AttemptPlan(Mode mode, @Nullable Facts earlierFacts, int clashCount) {
+record AttemptPlan(Mode mode, @Nullable ReadSet earlierFacts, int clashCount) {
   static final AttemptPlan FIRST = new AttemptPlan(Mode.BUDGETED, null, 0);
   static final AttemptPlan REHEARSAL = new AttemptPlan(Mode.REHEARSAL, null, 0);
 
@@ -26,7 +26,7 @@ record AttemptPlan(Mode mode, @Nullable Facts earlierFacts, int clashCount) {
     REHEARSED
   }
 
-  static AttemptPlan afterRehearsal(Facts facts) {
+  static AttemptPlan afterRehearsal(ReadSet facts) {
     return new AttemptPlan(Mode.REHEARSED, facts, 0);
   }
 
@@ -34,11 +34,11 @@ record AttemptPlan(Mode mode, @Nullable Facts earlierFacts, int clashCount) {
     return new AttemptPlan(mode == Mode.REHEARSED ? Mode.BUDGETED : mode, null, clashCount);
   }
 
-  AttemptPlan withEarlierFacts(Facts facts) {
+  AttemptPlan withEarlierFacts(ReadSet facts) {
     return new AttemptPlan(mode, facts, clashCount);
   }
 
-  AttemptPlan afterClash(Facts facts) {
+  AttemptPlan afterClash(ReadSet facts) {
     return new AttemptPlan(mode, facts, clashCount + 1);
   }
 }

@@ -12,6 +12,7 @@ import io.nomadtree.server.tree.NodeHistory;
 import io.nomadtree.server.tree.Writer;
 import io.nomadtree.server.validation.AccessCheck;
 import io.nomadtree.server.validation.Chain;
+import io.nomadtree.server.validation.ChainLink;
 import io.nomadtree.server.validation.Failure;
 import io.nomadtree.server.validation.MissingFact;
 import java.util.List;
@@ -32,9 +33,10 @@ final class Authorizer implements AccessCheck {
 
   private final UploadContext upload;
   private final WorkingTree tree;
+  private final TreeOverlay overlay;
   private final Chain chain;
-  private final Facts facts;
-  private final Needs needs;
+  private final ReadSet facts;
+  private final ReadRequests needs;
   private final PathGrants atCommit;
 
   /** The token's grants as of the upload's arrival. It decides only how a commit is labelled. */
@@ -66,13 +68,15 @@ final class Authorizer implements AccessCheck {
   Authorizer(
       UploadContext upload,
       WorkingTree tree,
+      TreeOverlay overlay,
       Chain chain,
-      Facts facts,
-      Needs needs,
+      ReadSet facts,
+      ReadRequests needs,
       CurrentAncestors ancestors) {
     this.chain = chain;
     this.upload = upload;
     this.tree = tree;
+    this.overlay = overlay;
     this.facts = facts;
     this.needs = needs;
     this.ancestors = ancestors;
@@ -336,8 +340,8 @@ final class Authorizer implements AccessCheck {
   }
 
   private void clearStaleMemos() {
-    if (structureVersion != tree.getStructureVersion()) {
-      structureVersion = tree.getStructureVersion();
+    if (structureVersion != overlay.getStructureVersion()) {
+      structureVersion = overlay.getStructureVersion();
 
       atCommit.clearMemo();
       atArrival.clearMemo();
@@ -360,7 +364,7 @@ final class Authorizer implements AccessCheck {
       return new Position(header.parent(), header.name());
     }
     Header creation = history.headers().getFirst();
-    Chain.Link link = findProvenLink(creation.writer());
+    ChainLink link = findProvenLink(creation.writer());
     if (link == null) {
       return getPositionAfterOwnMove(node);
     }
@@ -373,7 +377,7 @@ final class Authorizer implements AccessCheck {
   private @Nullable Position getPositionAfterOwnMove(NodeId node) {
     for (Header header : tree.getHistory(node).headers()) {
       Writer writer = header.writer();
-      Chain.Link link = writer.kind() == OperationKind.MOVE ? findProvenLink(writer) : null;
+      ChainLink link = writer.kind() == OperationKind.MOVE ? findProvenLink(writer) : null;
       if (link != null) {
         return new Position(getRequestedParent(link, header), header.name());
       }
@@ -382,7 +386,7 @@ final class Authorizer implements AccessCheck {
   }
 
   /** Returns the parent that the insert or move which wrote {@code header} named. */
-  private NodeId getRequestedParent(Chain.Link link, Header header) {
+  private NodeId getRequestedParent(ChainLink link, Header header) {
     int index = header.writer().operationIndex();
     DecodedOperation operation = link.isForwarded(index) ? chain.findOperation(link, index) : null;
     if (operation == null) {
@@ -394,8 +398,8 @@ final class Authorizer implements AccessCheck {
   }
 
   /** A predecessor without a store secret counts as seen, but passes on no grant. */
-  private Chain.@Nullable Link findProvenLink(Writer writer) {
-    Chain.Link link = chain.findLink(writer);
+  private @Nullable ChainLink findProvenLink(Writer writer) {
+    ChainLink link = chain.findLink(writer);
     return link != null && link.isFromSameStore(chain.getCurrent()) ? link : null;
   }
 

@@ -12,6 +12,7 @@ import io.nomadtree.server.proto.TransactionFact;
 import io.nomadtree.server.shard.Epochs;
 import io.nomadtree.server.shard.OperationHashes;
 import io.nomadtree.server.validation.Chain;
+import io.nomadtree.server.validation.ChainLink;
 import io.nomadtree.server.validation.Failure;
 import io.nomadtree.server.validation.MissingFact;
 import io.nomadtree.server.validation.RecoveredWork;
@@ -107,7 +108,7 @@ record ClaimResolver(UploadContext upload, Chain chain, ResolutionTracker resolu
   }
 
   private Result createOwn(Claim claim, long origin) {
-    Chain.Link link = chain.getCurrent();
+    ChainLink link = chain.getCurrent();
     Stamp stamp = createStamp(link.envelope, link.timestamp, origin);
     return new Result(createWork(link.envelope, claim, stamp, 0), null);
   }

@@ -18,15 +18,19 @@ import org.jspecify.annotations.Nullable;
 final class CurrentAncestors {
   private final UploadContext upload;
   private final WorkingTree tree;
-  private final Facts facts;
-  private final Needs needs;
+  private final ReadSet facts;
+  private final ReadRequests needs;
   private final Set<NodeId> nodesToLock = new HashSet<>();
 
   /** Those of the chunk's transactions, in ascending order. */
   private final long[] timestamps;
 
   CurrentAncestors(
-      UploadContext upload, WorkingTree tree, Facts facts, Needs needs, long[] timestamps) {
+      UploadContext upload,
+      WorkingTree tree,
+      ReadSet facts,
+      ReadRequests needs,
+      long[] timestamps) {
     this.upload = upload;
     this.tree = tree;
     this.facts = facts;

@@ -5,7 +5,6 @@ import io.nomadtree.core.TransactionIds;
 import io.nomadtree.core.codec.DecodedOperation;
 import io.nomadtree.core.rules.CompiledRules;
 import io.nomadtree.core.rules.RuleViolationException;
-import io.nomadtree.protocol.CommittedOperation;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.GuardFailure;
 import io.nomadtree.protocol.OperationKind;
@@ -14,7 +13,6 @@ import io.nomadtree.protocol.Resolution;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.protocol.Verdict;
-import io.nomadtree.protocol.VerdictStatus;
 import io.nomadtree.server.proto.TransactionFact;
 import io.nomadtree.server.tree.NodeHistory;
 import io.nomadtree.server.tree.Writer;
@@ -58,26 +56,28 @@ final class Evaluator {
       boolean isConflictHidden) {}
 
   private final UploadContext upload;
-  private final Facts facts;
-  private final Needs needs;
+  private final ReadSet facts;
+  private final ReadRequests needs;
   private final Set<Long> takenNonces = new HashSet<>();
   private final WorkingTree tree;
+  private final TreeOverlay overlay;
   private final Chain chain;
   private final Authorizer authorizer;
   private final TreeEffects treeEffects;
   private final Guards guards;
   private final ResolutionTracker resolutions;
   private final ClaimResolver claims;
+  private final VerdictBuilder verdicts;
 
   Evaluator(
       UploadContext upload,
       List<QueuedTransaction> chunk,
-      Facts facts,
+      ReadSet facts,
       PredecessorLoader predecessors,
       long[] timestamps) {
     this.upload = upload;
     this.facts = facts;
-    needs = new Needs(facts, 0);
+    needs = new ReadRequests(facts, 0);
     NonceSet nonces = new NonceSet(chunk.size());
     for (QueuedTransaction queued : chunk) {
       nonces.add(queued.getEnvelope().getId().getNonce());
@@ -97,11 +97,13 @@ final class Evaluator {
     }
     tree = new WorkingTree(facts, needs, nonce -> nonces.contains(nonce) && !isTaken(nonce));
 
+    overlay = new TreeOverlay(tree, facts, needs);
     chain = new Chain(predecessors, upload.epochs());
     authorizer =
         new Authorizer(
             upload,
             tree,
+            overlay,
             chain,
             facts,
             needs,
@@ -110,6 +112,7 @@ final class Evaluator {
     guards = new Guards(tree, treeEffects, chain, authorizer, upload.state().getCommutingRuns());
     resolutions = new ResolutionTracker(upload, tree, chain);
     claims = new ClaimResolver(upload, chain, resolutions);
+    verdicts = new VerdictBuilder(upload, overlay, chain, guards, authorizer, resolutions);
   }
 
   /**
@@ -119,13 +122,14 @@ final class Evaluator {
   private TreeEffects selectEffects() {
     CompiledRules rules = upload.getRules();
     if (rules.isEmpty()) {
-      return tree;
+      return overlay;
     }
 
     return new RuleEnforcer(
         rules,
         new RuleFacts(tree, chain, authorizer, needs, upload.sources(), upload.epochs()),
         tree,
+        overlay,
         chain);
   }
 
@@ -134,7 +138,7 @@ final class Evaluator {
   }
 
   /** Returns the locks that the evaluation used and the facts that it lacked. */
-  Needs getNeeds() {
+  ReadRequests getNeeds() {
     return needs;
   }
 
@@ -159,27 +163,27 @@ final class Evaluator {
             author,
             recovered == null ? null : recovered.stamp());
     guards.beginTransaction();
-    tree.begin(writer);
+    overlay.begin(writer);
     resolutions.beginTransaction();
 
     Failure failure = queued.rejection() != null ? queued.rejection() : claimed.amendment();
     failure = failure != null ? failure : evaluateOperations(queued, writer);
     if (failure != null) {
-      return failTransaction(queued, failure);
+      return verdicts.failTransaction(queued, failure);
     }
-    List<EffectWriter.Part> effects = tree.commit();
+    List<EffectWriter.Part> effects = overlay.commit();
     long effectByteCount = 0;
     for (EffectWriter.Part part : effects) {
       effectByteCount += part.serialized().size();
     }
     if (effectByteCount > MAX_EFFECT_BYTES) {
-      return failTransaction(
+      return verdicts.failTransaction(
           queued,
           Failure.createInvalid(
               ErrorCode.LIMIT_EXCEEDED,
               "the transaction writes more than " + MAX_EFFECT_BYTES + " bytes"));
     }
-    return commitTransaction(queued, effects, author);
+    return verdicts.commitTransaction(queued, effects, author);
   }
 
   private ClaimResolver.Result resolveClaim(QueuedTransaction queued) {
@@ -189,88 +193,6 @@ final class Evaluator {
       // It causes another round.
       return ClaimResolver.Result.NOT_RECOVERED;
     }
-  }
-
-  private Outcome commitTransaction(
-      QueuedTransaction queued, List<EffectWriter.Part> effects, String author) {
-    Verdict.Builder outcomes = Verdict.newBuilder().setStatus(VerdictStatus.COMMITTED);
-    chain.getCurrent().addOutcomes(outcomes);
-    Verdict verdict = completeVerdict(outcomes).build();
-    chain.commit(verdict);
-    if (upload.epochs().isRestored()) {
-      // Only a resolve from another epoch tells a committed target from a missing one.
-      resolutions.recordVerdict(queued, verdict, author);
-    }
-    return new Outcome(
-        queued,
-        verdict,
-        effects,
-        resolutions.commit(),
-        null,
-        author,
-        authorizer.hasUsedRecordedGrants(),
-        false);
-  }
-
-  private Outcome failTransaction(QueuedTransaction queued, Failure cause) {
-    Transaction transaction = queued.getEnvelope();
-    ResolutionTracker.WaitingRetry waitingRetry = recordWaitingRetry();
-    Failure failure = chain.getRecoveredWork() == null ? cause : cause.toBaseLost();
-    if (waitingRetry != null && cause.getVerdict().getStatus() == VerdictStatus.REFUSED) {
-      failure =
-          cause.toBaseLost("the work had committed before a restore, and was dismissed since");
-    }
-    Verdict.Builder verdict = completeVerdict(failure.getVerdict().toBuilder());
-    if (chain.getEffectiveBase() < transaction.getBase()) {
-      verdict.setEffectiveBase(chain.getEffectiveBase());
-    }
-    if (hasOwnClaim() && !upload.epochs().isCurrent(transaction.getEpoch())) {
-      verdict.setCut(upload.epochs().getSharedThrough(transaction.getEpoch()));
-    }
-    tree.rollBack();
-    guards.addDependencies(verdict);
-    resolutions.recordVerdict(queued, verdict.build(), upload.request().getSubject());
-    chain.fail(verdict.build());
-    boolean isConflictHidden = isHidden(verdict.getConflict());
-    if (isConflictHidden || authorizer.hasUsedRecordedGrants()) {
-      verdict.clearFoundValue();
-    }
-    return new Outcome(
-        queued,
-        verdict.build(),
-        List.of(),
-        Map.of(),
-        waitingRetry,
-        upload.request().getSubject(),
-        false,
-        isConflictHidden);
-  }
-
-  private boolean hasOwnClaim() {
-    RecoveredWork recovered = chain.getRecoveredWork();
-    return recovered != null && recovered.stamp().getSequence() == chain.getCurrent().timestamp;
-  }
-
-  private ResolutionTracker.@Nullable WaitingRetry recordWaitingRetry() {
-    RecoveredWork recovered = chain.getRecoveredWork();
-    try {
-      return recovered != null && hasOwnClaim() ? resolutions.recordWaitingRetry(recovered) : null;
-    } catch (MissingFact _) {
-      // It causes another round.
-      return null;
-    }
-  }
-
-  private Verdict.Builder completeVerdict(Verdict.Builder verdict) {
-    Chain.Link link = chain.getCurrent();
-    RecoveredWork recovered = chain.getRecoveredWork();
-    if (recovered != null) {
-      recovered.addOutcomes(verdict);
-    }
-    return verdict
-        .setTransaction(link.envelope.getId())
-        .setTimestamp(link.timestamp)
-        .setEpoch(upload.epochs().getCurrent());
   }
 
   /** A retry keeps the author of its first attempt. Its resolve fails unless that is permitted. */
@@ -363,14 +285,6 @@ final class Evaluator {
       }
     } catch (RuleViolationException e) {
       throw Failure.createInvalid(e.getCode(), String.valueOf(e.getMessage()));
-    }
-  }
-
-  private boolean isHidden(CommittedOperation conflict) {
-    try {
-      return !conflict.getNode().isEmpty() && !authorizer.mayReveal(conflict);
-    } catch (MissingFact | Failure _) {
-      return true;
     }
   }
 }

@@ -14,7 +14,9 @@ final class FieldState extends LockState implements Query {
   /** The newest committed versions, or null if no round has read them. */
   @Nullable FieldFact stored;
 
-  /** The limit of the {@link FieldQuery} in the next round, or 0. Only {@link Needs} uses it. */
+  /**
+   * The limit of the {@link FieldQuery} in the next round, or 0. Only {@link ReadRequests} uses it.
+   */
   int queryLimit;
 
   long queryBase;

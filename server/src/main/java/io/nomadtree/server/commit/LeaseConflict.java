@@ -30,7 +30,7 @@ final class LeaseConflict extends NomadtreeException {
   }
 
   /** Returns null if the last evaluation on {@code facts} can commit from {@code timestamp} on. */
-  static @Nullable LeaseConflict find(Facts facts, long timestamp) {
+  static @Nullable LeaseConflict find(ReadSet facts, long timestamp) {
     if (facts.leasesByNode.isEmpty() && facts.inheritedLease < timestamp) {
       return null;
     }

@@ -13,7 +13,7 @@ class LockState extends EntryTable.Entry {
   /** Null until a round takes it. */
   @Nullable Lock held;
 
-  /** What the operations so far need beyond {@link #held}. Only {@link Needs} uses it. */
+  /** What the operations so far need beyond {@link #held}. Only {@link ReadRequests} uses it. */
   @Nullable Lock needed;
 
   LockState(LockTarget target, NodeId node, String name) {

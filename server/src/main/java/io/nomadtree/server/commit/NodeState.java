@@ -12,7 +12,7 @@ final class NodeState extends EntryTable.Entry implements Query {
   /** The committed history, or null if no round has read it. */
   @Nullable NodeHistory stored;
 
-  /** Whether {@link Needs} asks for it in the next round. */
+  /** Whether {@link ReadRequests} asks for it in the next round. */
   boolean isQueried;
 
   /** Whether the first round has a {@link Query.Ensure} for it. */

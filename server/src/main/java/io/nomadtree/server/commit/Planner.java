@@ -22,28 +22,28 @@ import java.util.Set;
  * prediction: {@link WorkingTree} asks for whatever the evaluation really uses.
  */
 final class Planner {
-  private final Facts facts;
+  private final ReadSet facts;
   private final CompiledRules rules;
-  private final Needs needs;
+  private final ReadRequests needs;
   private final NonceSet nonces;
 
-  private Planner(List<QueuedTransaction> chunk, Facts facts, CompiledRules rules) {
+  private Planner(List<QueuedTransaction> chunk, ReadSet facts, CompiledRules rules) {
     this.facts = facts;
     this.rules = rules;
-    needs = new Needs(facts, QueuedTransaction.countOperations(chunk));
+    needs = new ReadRequests(facts, QueuedTransaction.countOperations(chunk));
     nonces = new NonceSet(chunk.size());
   }
 
   /** Returns the shards that the first round of {@code transaction} alone would ask. */
   static Set<Integer> listShardIds(QueuedTransaction transaction, ShardMap shardMap) {
     List<QueuedTransaction> chunk = List.of(transaction);
-    return plan(chunk, new Facts(chunk), CompiledRules.NONE)
+    return plan(chunk, new ReadSet(chunk), CompiledRules.NONE)
         .encodeByShard(shardMap, /* isRehearsal= */ false)
         .keySet();
   }
 
   /** Returns the first round of an attempt whose {@code facts} are empty. */
-  static Needs plan(List<QueuedTransaction> chunk, Facts facts, CompiledRules rules) {
+  static ReadRequests plan(List<QueuedTransaction> chunk, ReadSet facts, CompiledRules rules) {
     Planner planner = new Planner(chunk, facts, rules);
     for (QueuedTransaction queued : chunk) {
       planner.nonces.add(queued.getEnvelope().getId().getNonce());
@@ -67,7 +67,7 @@ final class Planner {
     if (!isNew(insertion.node())) {
       needs.addNode(facts.getNode(insertion.node()), Lock.WRITE);
     }
-    Facts.BlockState block = facts.getBlock(insertion.node());
+    ReadSet.BlockState block = facts.getBlock(insertion.node());
     if (!block.isQueried) {
       needs.addBlock(block);
       needs.addLock(facts.getPartition(insertion.node()), Lock.WRITE);
@@ -151,14 +151,14 @@ final class Planner {
   private void planSubtree(ByteString nodeBytes, long base) {
     NodeId node = planNode(nodeBytes, Lock.EXCLUSIVE);
     if (!isNew(node)) {
-      needs.subtrees.add(new Needs.Since(node, base));
+      needs.subtrees.add(new ReadRequests.Since(node, base));
     }
   }
 
   private void planChildren(ByteString nodeBytes, long since) {
     NodeId node = planNode(nodeBytes, Lock.EXCLUSIVE);
     if (!isNew(node)) {
-      needs.children.add(new Needs.Since(node, since));
+      needs.children.add(new ReadRequests.Since(node, since));
     }
   }
 

@@ -8,7 +8,7 @@ import io.nomadtree.server.tree.Cell;
 sealed interface Query
     permits NodeState,
         FieldState,
-        Facts.BlockState,
+        ReadSet.BlockState,
         Query.PastField,
         Query.WriterSummary,
         Query.Ensure,

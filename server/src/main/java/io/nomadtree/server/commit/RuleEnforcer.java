@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 final class RuleEnforcer implements TreeEffects {
   private final CompiledRules rules;
   private final WorkingTree tree;
+  private final TreeOverlay overlay;
   private final Chain chain;
   private final RuleChecker checker;
   private final boolean isAdministrator;
@@ -39,9 +40,11 @@ final class RuleEnforcer implements TreeEffects {
   /** While it is set, the enforcer adds the uses of renamed fields to it, and checks nothing. */
   private @Nullable Set<RenamedField> renamedFields;
 
-  RuleEnforcer(CompiledRules rules, RuleFacts facts, WorkingTree tree, Chain chain) {
+  RuleEnforcer(
+      CompiledRules rules, RuleFacts facts, WorkingTree tree, TreeOverlay overlay, Chain chain) {
     this.rules = rules;
     this.tree = tree;
+    this.overlay = overlay;
     this.chain = chain;
     checker = new RuleChecker(rules, facts);
     isAdministrator = rules.getSource().getIsForAdministrator();
@@ -59,7 +62,7 @@ final class RuleEnforcer implements TreeEffects {
 
   @Override
   public void lockField(Cell cell, DecodedOperation.FieldAccess access) {
-    tree.lockField(cell, access, rules);
+    overlay.lockField(cell, access, rules);
     if (isExempt(cell.node())) {
       return;
     }
@@ -114,7 +117,7 @@ final class RuleEnforcer implements TreeEffects {
             /* hasValue= */ false);
       }
     }
-    tree.insert(node, header, fields);
+    overlay.insert(node, header, fields);
   }
 
   @Override
@@ -122,33 +125,33 @@ final class RuleEnforcer implements TreeEffects {
     if (!isExempt(node)) {
       checkStructure(node, header);
     }
-    tree.open(node, history, header);
+    overlay.open(node, history, header);
   }
 
   @Override
   public void replaceHeader(NodeId node, Header header) {
     checkStructure(node, header);
-    tree.replaceHeader(node, header);
+    overlay.replaceHeader(node, header);
   }
 
   @Override
   public void lockStructure(NodeId node) {
-    tree.lockStructure(node);
+    overlay.lockStructure(node);
   }
 
   @Override
   public void addForwarding(NodeId node, Header tombstone) {
-    tree.addForwarding(node, tombstone);
+    overlay.addForwarding(node, tombstone);
   }
 
   @Override
   public void writeField(Cell cell, Writer writer, Value operand) {
-    tree.writeField(cell, writer, operand);
+    overlay.writeField(cell, writer, operand);
   }
 
   @Override
   public void addReferences(NodeId target, List<NodeId> sources, Writer writer) {
-    tree.addReferences(target, sources, writer);
+    overlay.addReferences(target, sources, writer);
   }
 
   private boolean isRenamed(Cell cell) {
@@ -215,8 +218,8 @@ final class RuleEnforcer implements TreeEffects {
   }
 
   private void clearStalePaths() {
-    if (structureVersion != tree.getStructureVersion()) {
-      structureVersion = tree.getStructureVersion();
+    if (structureVersion != overlay.getStructureVersion()) {
+      structureVersion = overlay.getStructureVersion();
       checker.clearPaths();
     }
   }

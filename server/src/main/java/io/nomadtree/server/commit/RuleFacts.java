@@ -27,7 +27,7 @@ record RuleFacts(
     WorkingTree tree,
     Chain chain,
     Authorizer authorizer,
-    Needs needs,
+    ReadRequests needs,
     SourceLoader sources,
     Epochs epochs)
     implements RuleTree {

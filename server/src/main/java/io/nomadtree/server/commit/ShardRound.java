@@ -30,13 +30,13 @@ final class ShardRound {
   /** For the queries that are no {@link Query}. */
   final FactQuery.Builder query = FactQuery.newBuilder();
 
-  private final Facts facts;
+  private final ReadSet facts;
   private final PackedWriter locks = new PackedWriter(INITIAL_BYTES);
   private final PackedWriter encodedItems = new PackedWriter(INITIAL_BYTES);
   private final List<Query> items = new ArrayList<>(32);
   private ByteString sizeLimitItem = ByteString.EMPTY;
 
-  ShardRound(Facts facts) {
+  ShardRound(ReadSet facts) {
     this.facts = facts;
   }
 
@@ -44,7 +44,7 @@ final class ShardRound {
     PackedLocks.write(locks, key, lock);
   }
 
-  /** Encodes {@code item}, and removes the marks of {@link Needs} from it. */
+  /** Encodes {@code item}, and removes the marks of {@link ReadRequests} from it. */
   void addItem(Query item) {
     items.add(item);
     switch (item) {
@@ -59,7 +59,7 @@ final class ShardRound {
                 cell, NodeHistory.LATEST, field.queryLimit, field.queryBase, field.fullValueCount));
         field.queryLimit = 0;
       }
-      case Facts.BlockState block -> {
+      case ReadSet.BlockState block -> {
         block.isQueried = false;
         writeItem(QueryKind.BLOCK, block.node);
       }
@@ -144,7 +144,7 @@ final class ShardRound {
     switch (item) {
       case NodeState node -> node.addHistory(PackedHistories.read(input, node.node));
       case FieldState field -> field.addFact(FieldFact.read(input));
-      case Facts.BlockState block -> block.isTaken = input.readBoolean();
+      case ReadSet.BlockState block -> block.isTaken = input.readBoolean();
       case Query.Ensure(LockState slot, NodeState child) -> {
         NodeHistory history = PackedHistories.read(input, child.node);
         child.addHistory(history);
@@ -175,7 +175,7 @@ final class ShardRound {
     }
   }
 
-  private static Needs.Since toKey(SinceQuery query) {
-    return new Needs.Since(NodeId.of(query.getNode()), query.getSince());
+  private static ReadRequests.Since toKey(SinceQuery query) {
+    return new ReadRequests.Since(NodeId.of(query.getNode()), query.getSince());
   }
 }

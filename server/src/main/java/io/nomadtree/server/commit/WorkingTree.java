@@ -1,14 +1,9 @@
 package io.nomadtree.server.commit;
 
 import com.google.protobuf.ByteString;
-import io.nomadtree.core.FieldRules;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Values;
-import io.nomadtree.core.codec.DecodedOperation;
 import io.nomadtree.core.codec.InsertedFields;
-import io.nomadtree.core.rules.CompiledRules;
-import io.nomadtree.protocol.ErrorCode;
-import io.nomadtree.protocol.Field;
 import io.nomadtree.protocol.Reference;
 import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.protocol.Value;
@@ -18,19 +13,15 @@ import io.nomadtree.server.proto.ReferenceWrite;
 import io.nomadtree.server.proto.SubtreeFact;
 import io.nomadtree.server.proto.TransactionFact;
 import io.nomadtree.server.shard.CommitLimit;
-import io.nomadtree.server.shard.FieldFact;
 import io.nomadtree.server.shard.Lock;
 import io.nomadtree.server.shard.LockKey;
-import io.nomadtree.server.shard.TextDigests;
 import io.nomadtree.server.shard.WriterSummaryQuery;
 import io.nomadtree.server.tree.Cell;
 import io.nomadtree.server.tree.FieldVersion;
 import io.nomadtree.server.tree.Header;
 import io.nomadtree.server.tree.NodeHistory;
 import io.nomadtree.server.tree.Writer;
-import io.nomadtree.server.validation.Failure;
 import io.nomadtree.server.validation.MissingFact;
-import io.nomadtree.server.validation.TreeEffects;
 import io.nomadtree.server.validation.TreeFacts;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -46,15 +37,11 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The tree during one evaluation of a chunk: the facts, overlaid with the effects of the chunk's
- * transactions so far. Every access records the lock that it needs. An access that lacks a fact
- * records that too, and throws {@link MissingFact}.
+ * The tree during one evaluation of a chunk: the facts, overlaid with what {@link TreeOverlay} has
+ * written so far. Every access records the lock that it needs. An access that lacks a fact records
+ * that too, and throws {@link MissingFact}.
  */
-final class WorkingTree implements TreeFacts, TreeEffects {
-  private static final int PAGE_GROWTH_FACTOR = 16;
-
-  /** Of one node in one transaction. The guards of each further one read all that precede it. */
-  private static final int MAX_HEADER_WRITE_COUNT = 200;
+final class WorkingTree implements TreeFacts {
 
   /** So many headers of a node do not count toward {@link CommitLimit#HEADER_READS}. */
   private static final int UNCOUNTED_HEADER_COUNT = 256;
@@ -73,17 +60,15 @@ final class WorkingTree implements TreeFacts, TreeEffects {
     }
   }
 
-  private final Facts facts;
-  private final Needs needs;
+  private final ReadSet facts;
+  private final ReadRequests needs;
   private final LongPredicate isChunkNonce;
 
   private final Map<Cell, Slot> slots = new HashMap<>();
 
+  private final FieldVersions versions;
   private final OverlayIndex overlay = new OverlayIndex(this);
 
-  private final List<Runnable> undoLog = new ArrayList<>();
-  private final EffectWriter effects = new EffectWriter();
-  private int structureVersion;
   private long headerReadCount;
   private long stepCount;
   private final Map<NodeId, Integer> listingCountsByParent = new HashMap<>();
@@ -93,47 +78,45 @@ final class WorkingTree implements TreeFacts, TreeEffects {
   private @Nullable Map<NodeId, ByteString> childrenHashesByParent;
 
   private long firstTimestamp = NodeHistory.LATEST;
-  private long nonce;
-  private boolean hasWrittenHeader;
   private boolean isReadingOptionalFacts;
 
   /** An operation asks about its field several times in a row. */
   private @Nullable FieldState lastField;
 
-  /** How many of the entries of {@link Facts#nodes} hold the state of this evaluation. */
+  /** How many of the entries of {@link ReadSet#nodes} hold the state of this evaluation. */
   private int initializedNodeCount;
 
   /** Discards the overlay of an earlier evaluation, which the entries of {@code facts} hold. */
-  WorkingTree(Facts facts, Needs needs, LongPredicate isChunkNonce) {
+  WorkingTree(ReadSet facts, ReadRequests needs, LongPredicate isChunkNonce) {
     this.facts = facts;
     this.needs = needs;
     this.isChunkNonce = isChunkNonce;
+    versions = new FieldVersions(this, facts, needs);
     initializeNodes();
     for (int i = 0; i < facts.fields.size(); i++) {
       facts.fields.get(i).written = null;
     }
   }
 
-  void begin(Writer transaction) {
-    firstTimestamp = Math.min(firstTimestamp, transaction.timestamp());
-    nonce = transaction.nonce();
-    undoLog.clear();
-    hasWrittenHeader = false;
-    effects.begin(transaction);
+  /** Counts the writes from {@code timestamp} on as those of the overlay. */
+  void extendOverlay(long timestamp) {
+    firstTimestamp = Math.min(firstTimestamp, timestamp);
   }
 
-  List<EffectWriter.Part> commit() {
-    return effects.finish();
+  OverlayIndex getOverlayIndex() {
+    return overlay;
   }
 
-  void rollBack() {
-    undoLog.reversed().forEach(Runnable::run);
-    structureVersion += hasWrittenHeader ? 1 : 0;
+  /**
+   * Sets the overlay's holder of {@code slot}, or removes it for null. Returns the previous one.
+   */
+  @Nullable Slot replaceSlot(Cell slot, @Nullable Slot holder) {
+    return holder == null ? slots.remove(slot) : slots.put(slot, holder);
   }
 
-  /** Returns a number that changes whenever the path of an existing node can have changed. */
-  int getStructureVersion() {
-    return structureVersion;
+  void replaceHistory(NodeState state, @Nullable NodeHistory history) {
+    state.history = history;
+    childrenHashesByParent = null;
   }
 
   /** Returns a measure of the work so far: the guards' reads of nodes and of listed children. */
@@ -141,12 +124,11 @@ final class WorkingTree implements TreeFacts, TreeEffects {
     return stepCount + headerReadCount / HEADERS_PER_STEP;
   }
 
-  private void lockPartition(NodeId member, Lock lock) {
+  void lockPartition(NodeId member, Lock lock) {
     needs.addLock(facts.getPartition(member), lock);
   }
 
-  @Override
-  public void lockStructure(NodeId node) {
+  void lockStructure(NodeId node) {
     lockPartition(node, Lock.EXCLUSIVE);
   }
 
@@ -160,7 +142,7 @@ final class WorkingTree implements TreeFacts, TreeEffects {
     return isNew(getNode(node));
   }
 
-  private static boolean isNew(NodeState state) {
+  static boolean isNew(NodeState state) {
     return state.node.isEnsured() ? state.initialFields != null : state.hasChunkNonce;
   }
 
@@ -169,7 +151,7 @@ final class WorkingTree implements TreeFacts, TreeEffects {
     return getNode(node).history;
   }
 
-  private NodeState getNode(NodeId id) {
+  NodeState getNode(NodeId id) {
     NodeState node = facts.getNode(id);
     if (initializedNodeCount < facts.nodes.size()) {
       initializeNodes();
@@ -192,7 +174,7 @@ final class WorkingTree implements TreeFacts, TreeEffects {
     }
   }
 
-  private FieldState getField(Cell cell) {
+  FieldState getField(Cell cell) {
     if (lastField == null
         || !lastField.node.equals(cell.node())
         || !lastField.name.equals(cell.name())) {
@@ -361,7 +343,7 @@ final class WorkingTree implements TreeFacts, TreeEffects {
 
   @Override
   public boolean isIdTaken(NodeId insertedNode) {
-    Facts.BlockState block = facts.getBlock(insertedNode);
+    ReadSet.BlockState block = facts.getBlock(insertedNode);
     needs.addLock(block, Lock.EXCLUSIVE);
     if (block.isTaken == null) {
       needs.addBlock(block);
@@ -468,9 +450,13 @@ final class WorkingTree implements TreeFacts, TreeEffects {
 
   /** Returns a fact that only an exclusive lock on the node's partition keeps true. */
   private <V> V requireStored(
-      NodeId node, long since, Map<Needs.Since, V> known, Set<Needs.Since> missing, V ofNewNode) {
+      NodeId node,
+      long since,
+      Map<ReadRequests.Since, V> known,
+      Set<ReadRequests.Since> missing,
+      V ofNewNode) {
     lockStructure(node);
-    Needs.Since key = new Needs.Since(node, since);
+    ReadRequests.Since key = new ReadRequests.Since(node, since);
     return isNew(node) ? ofNewNode : require(known, key, () -> missing.add(key));
   }
 
@@ -490,20 +476,6 @@ final class WorkingTree implements TreeFacts, TreeEffects {
   @Override
   public TransactionFact getDecidedTransaction(TransactionId id) {
     return getTransaction(id, Lock.READ);
-  }
-
-  @Override
-  public void lockField(Cell cell, DecodedOperation.FieldAccess access) {
-    lockField(cell, access, CompiledRules.NONE);
-  }
-
-  void lockField(Cell cell, DecodedOperation.FieldAccess access, CompiledRules rules) {
-    FieldState field = getField(cell);
-    field.recordAccess(access);
-    needs.addLock(field.owner.partition, Lock.forPartition(access));
-    if (!isNew(field.owner)) {
-      needs.addLock(field, Lock.forField(access, rules));
-    }
   }
 
   /** Returns the value of a field that no operation names, under a lock that keeps it unchanged. */
@@ -555,26 +527,12 @@ final class WorkingTree implements TreeFacts, TreeEffects {
 
   @Override
   public @Nullable FieldVersion findVersion(Cell cell, int age) {
-    FieldState field = getField(cell);
-    List<FieldVersion> written = field.written;
-    int writeCount = written == null ? 0 : written.size();
-    if (written != null && age < writeCount) {
-      return written.get(writeCount - 1 - age);
-    }
-    int storedAge = age - writeCount;
-    FieldVersion version = findStoredVersion(field, NodeHistory.LATEST, storedAge);
-    if (version != null
-        && storedAge < field.fullValueCount
-        && TextDigests.isDigest(version.value())) {
-      field.stored = null;
-      throw requestVersion(field, storedAge);
-    }
-    return version;
+    return versions.findVersion(getField(cell), age);
   }
 
   @Override
   public @Nullable FieldVersion findVersionAt(Cell cell, long timestamp) {
-    return findStoredVersion(getField(cell), timestamp, 0);
+    return versions.findStoredVersion(getField(cell), timestamp, 0);
   }
 
   @Override
@@ -588,179 +546,12 @@ final class WorkingTree implements TreeFacts, TreeEffects {
     return facts.horizon;
   }
 
-  /** Only the newest version at a past {@code timestamp} can be asked for. */
-  private @Nullable FieldVersion findStoredVersion(FieldState field, long timestamp, int age) {
-    InsertedFields initialFields = field.owner.initialFields;
-    if (initialFields != null) {
-      return age == 0 ? createInitialVersion(field, initialFields.findValue(field.name)) : null;
-    }
-    FieldFact page =
-        timestamp == NodeHistory.LATEST
-            ? field.stored
-            : getPastField(new Query.PastField(new Cell(field.node, field.name), timestamp));
-    if (page != null && age < page.versions().size()) {
-      return page.versions().get(age);
-    }
-    if (page != null && page.initialValue() != null) {
-      return age == page.versions().size()
-          ? createInitialVersion(field, page.initialValue())
-          : null;
-    }
-    throw requestVersion(field, age);
-  }
-
-  private MissingFact requestVersion(FieldState field, int age) {
-    needs.addField(field, age == 0 ? 1 : PAGE_GROWTH_FACTOR * age, NodeHistory.LATEST);
-    return new MissingFact();
-  }
-
-  private FieldFact getPastField(Query.PastField past) {
-    return require(facts.pastFields, past, () -> needs.addQuery(past));
-  }
-
-  private @Nullable FieldVersion createInitialVersion(FieldState field, Value value) {
-    return Values.isAbsent(value)
-        ? null
-        : new FieldVersion(getHeader(field.node).creator(), value, Values.ABSENT);
-  }
-
-  @Override
-  public void insert(NodeId node, Header header, InsertedFields initialFields) {
-    attach(node, NodeHistory.EMPTY, header);
-    getNode(node).initialFields = initialFields;
-    if (node.group() == nonce) {
-      effects.addInsertedNode(node, header, initialFields);
-      return;
-    }
-    // A block derives the writer of each node from its ID, which a retry has kept.
-    effects.addHeader(node, null, header);
-    for (Field field : initialFields.decode()) {
-      effects.addField(new Cell(node, field.getName()), header.writer(), field.getValue());
-    }
-  }
-
-  @Override
-  public void open(NodeId node, NodeHistory history, Header header) {
-    // An ID that has forwarded work, or been live, can have readers under a shared lock.
-    boolean isUnused = history.isEmpty() && history.forwardings().isEmpty();
-    if (!(isUnused && (isNew(header.parent()) || facts.reservedNodes.contains(node)))) {
-      lockStructure(node);
-    }
-    attach(node, history, header);
-    if (history.isEmpty()) {
-      getNode(node).initialFields = InsertedFields.NONE;
-    }
-    effects.addHeader(node, null, header);
-  }
-
-  @Override
-  public void replaceHeader(NodeId node, Header header) {
-    Header previous = getHeader(node);
-    lockStructure(node);
-    setSlot(previous, new Slot(node, false));
-    attach(node, getHistory(node), header);
-    effects.addHeader(node, previous, header);
-    structureVersion++;
-  }
-
-  @Override
-  public void addForwarding(NodeId node, Header tombstone) {
-    lockStructure(node);
-    appendHeader(node, getHistory(node), tombstone);
-    effects.addForwarding(node, tombstone);
-  }
-
-  private void attach(NodeId node, NodeHistory history, Header header) {
-    appendHeader(node, history, header);
-    overlay.addNode(node);
-    if (!header.isTombstone()) {
-      setSlot(header, new Slot(node, true));
-    }
-  }
-
-  private static void checkHeaderWriteCount(NodeId node, NodeHistory history, Header header) {
-    List<Header> versions = header.isForwarding() ? history.forwardings() : history.headers();
-    int index = versions.size() - MAX_HEADER_WRITE_COUNT;
-    if (index >= 0 && versions.get(index).writer().timestamp() == header.writer().timestamp()) {
-      throw Failure.createInvalid(
-          ErrorCode.LIMIT_EXCEEDED,
-          "the transaction creates, moves, renames or ends node "
-              + node
-              + " more than "
-              + MAX_HEADER_WRITE_COUNT
-              + " times");
-    }
-  }
-
-  private void appendHeader(NodeId node, NodeHistory history, Header header) {
-    checkHeaderWriteCount(node, history, header);
-    hasWrittenHeader = true;
-    NodeState working = getNode(node);
-    NodeHistory previousHistory = working.history;
-    InsertedFields previousFields = working.initialFields;
-    undoLog.add(
-        () -> {
-          working.history = previousHistory;
-          working.initialFields = previousFields;
-          childrenHashesByParent = null;
-        });
-    childrenHashesByParent = null;
-    working.history = history.append(header);
-    needs.addLock(working.partition, Lock.WRITE);
-  }
-
-  private void setSlot(Header position, Slot holder) {
-    lockPartition(position.parent(), Lock.WRITE);
-    if (!position.name().isEmpty()) {
-      Cell slot = new Cell(position.parent(), position.name());
-      if (!isNew(position.parent())) {
-        needs.addLock(LockKey.ofSlot(slot), Lock.EXCLUSIVE);
-      }
-      Slot previous = slots.put(slot, holder);
-      undoLog.add(() -> slots.compute(slot, (_, _) -> previous));
-    }
-  }
-
-  @Override
-  public void writeField(Cell cell, Writer writer, Value operand) {
-    boolean isRelative = FieldRules.isRelative(writer.kind());
-    Value previous = isRelative ? getValue(cell) : Values.ABSENT;
-    Writer creator = getHeader(cell.node()).creator();
-    FieldState field = getField(cell);
-    if (field.written == null) {
-      field.written = new ArrayList<>(2);
-      overlay.addField(field);
-    }
-    append(field.written, FieldVersion.create(writer, previous, operand));
-    if (isRelative) {
-      effects.addRelativeField(cell, writer, operand, creator, previous);
-    } else {
-      effects.addField(cell, writer, operand);
-    }
-  }
-
-  @Override
-  public void addReferences(NodeId target, List<NodeId> sources, Writer writer) {
-    // The root is live without a fact, so nothing else need have locked its partition.
-    lockPartition(target, Lock.READ);
-    for (NodeId source : sources) {
-      overlay.addReference(new Reference(target, source, writer));
-      undoLog.add(() -> overlay.removeLastReference(target));
-    }
-    effects.addReferences(target, sources, writer);
-  }
-
-  private static <K, V> V require(Map<K, V> known, K key, Runnable request) {
+  static <K, V> V require(Map<K, V> known, K key, Runnable request) {
     V fact = known.get(key);
     if (fact == null) {
       request.run();
       throw new MissingFact();
     }
     return fact;
-  }
-
-  private <V> void append(List<V> list, V value) {
-    list.add(value);
-    undoLog.add(list::removeLast);
   }
 }

@@ -27,7 +27,7 @@ record AuthorHistory(TreeFacts tree, FactHistory history, Chain chain) {
   boolean isMispredicted(Fact fact, long base) {
     // A replayed operation relies on no predecessor, whose operations can have been pruned.
     long since = chain.isReplayed() ? chain.getCurrent().timestamp - 1 : base;
-    return chain.hasMispredicted(fact, since);
+    return chain.getView().hasMispredicted(fact, since);
   }
 
   /** Returns whether, above {@code base}, only the chain has written what {@code fact} holds. */
@@ -46,7 +46,7 @@ record AuthorHistory(TreeFacts tree, FactHistory history, Chain chain) {
     return fact.kind() == Fact.Kind.FIELD
         && !chain.isReplayed()
         && tree.getHeader(fact.node()).creator().timestamp() <= chain.getEffectiveBase()
-        && chain.listOperationsInView(fact).isEmpty()
+        && chain.getView().listOperationsInView(fact).isEmpty()
         && !history.differsFrom(fact, chain.getEffectiveBase())
         && !history.differsFrom(fact, chain.getBase());
   }
@@ -62,7 +62,7 @@ record AuthorHistory(TreeFacts tree, FactHistory history, Chain chain) {
           Objects.requireNonNull(tree.findVersion(field.toCell(), 0)).writer().timestamp();
       return written > originalBase && written != chain.getCurrent().timestamp;
     }
-    List<OwnOperation> operations = chain.listOperationsInView(field);
+    List<OwnOperation> operations = chain.getView().listOperationsInView(field);
     return (!operations.isEmpty() && operations.getLast().hasFailed())
         || !(isUnchanged(field, chain.getEffectiveBase()) || isReverted(field));
   }
@@ -105,10 +105,13 @@ record AuthorHistory(TreeFacts tree, FactHistory history, Chain chain) {
           case FIELD, EDGE, CHILDREN -> false;
         };
     return isPosition && fact.node().isEnsured()
-        ? chain.findLastCommitted(
-            fact,
-            base,
-            own -> own.getKind() == OperationKind.ENSURE && own.getSubject().equals(fact.node()))
+        ? chain
+            .getView()
+            .findLastCommitted(
+                fact,
+                base,
+                own ->
+                    own.getKind() == OperationKind.ENSURE && own.getSubject().equals(fact.node()))
         : null;
   }
 

@@ -114,7 +114,7 @@ record CauseFinder(TreeFacts tree, FactHistory history, Chain chain) {
       facts.removeIf(
           fact ->
               tree.isKnownOnlyByUnchangedEdge(fact.node(), chain.getEffectiveBase())
-                  && chain.listOperationsInView(fact).isEmpty());
+                  && chain.getView().listOperationsInView(fact).isEmpty());
     }
     List<NodeId> nodes = new ArrayList<>(involvedNodes);
     if (failed.guard == GuardFailure.NAME_TAKEN) {
@@ -155,7 +155,7 @@ record CauseFinder(TreeFacts tree, FactHistory history, Chain chain) {
                     : Values.isAbsent(version.after()) && !history.isLive(fact.node()),
             (fact, writer) -> ownWriters.computeIfAbsent(fact, _ -> new ArrayList<>()).add(writer),
             facts.stream()
-                .flatMap(fact -> chain.listOperationsInView(fact).stream())
+                .flatMap(fact -> chain.getView().listOperationsInView(fact).stream())
                 .filter(OwnOperation::hasFailed)
                 .max(Comparator.naturalOrder())
                 .orElse(null),
@@ -168,7 +168,7 @@ record CauseFinder(TreeFacts tree, FactHistory history, Chain chain) {
     Set<OwnOperation> ownOperations = new TreeSet<>(Comparator.reverseOrder());
     Set<OwnOperation> possibleCauses = new TreeSet<>();
     for (Fact fact : facts) {
-      List<OwnOperation> operations = new ArrayList<>(chain.listOperationsInView(fact));
+      List<OwnOperation> operations = new ArrayList<>(chain.getView().listOperationsInView(fact));
       ownWriters
           .getOrDefault(fact, List.of())
           .forEach(writer -> operations.add(chain.findOperation(writer)));
@@ -193,7 +193,7 @@ record CauseFinder(TreeFacts tree, FactHistory history, Chain chain) {
    * requested, or else what it was at the base.
    */
   private boolean hasExpectedValue(Fact fact) {
-    for (OwnOperation own : chain.listOperationsInView(fact).reversed()) {
+    for (OwnOperation own : chain.getView().listOperationsInView(fact).reversed()) {
       Value requested = own.findRequestedPosition(fact);
       if (requested != null) {
         return requested.equals(history.getPositionAt(fact, NodeHistory.LATEST));
@@ -210,7 +210,7 @@ record CauseFinder(TreeFacts tree, FactHistory history, Chain chain) {
     NodeId child = Objects.requireNonNullElse(fact.child(), fact.node());
     return !child.equals(parent)
         && Stream.of(Fact.ofExistence(child), Fact.ofParent(child))
-            .flatMap(position -> chain.listOperationsInView(position).stream())
+            .flatMap(position -> chain.getView().listOperationsInView(position).stream())
             .sorted(Comparator.reverseOrder())
             .map(own -> own.findRequestedPosition(Fact.ofParent(child)))
             .filter(Objects::nonNull)
@@ -232,8 +232,8 @@ record CauseFinder(TreeFacts tree, FactHistory history, Chain chain) {
       List<EndingGuards.Expansion> expansions) {
     Failure cause = searchOwnOperations(guard, operations, isPossibleCause);
     if (cause == null
-        && (operations.stream().anyMatch(own -> chain.isCurrent(own) && own.isForwarded())
-            || (chain.findLastMergeWithChildren(_ -> true) != null
+        && (operations.stream().anyMatch(own -> chain.getView().isCurrent(own) && own.isForwarded())
+            || (chain.getView().findLastMergeWithChildren(_ -> true) != null
                 && canMergeBeCause.getAsBoolean()))) {
       return searchBehindMerge(guard, expansions);
     }
@@ -253,7 +253,7 @@ record CauseFinder(TreeFacts tree, FactHistory history, Chain chain) {
           case DecodedOperation.Other _ -> true;
         };
     return observesView
-        || chain.findLastCurrentMergeWithChildren() != null
+        || chain.getView().findLastCurrentMergeWithChildren() != null
         || facts.stream()
             .filter(fact -> fact.kind() == Fact.Kind.EXISTENCE)
             .map(Fact::node)
@@ -271,8 +271,10 @@ record CauseFinder(TreeFacts tree, FactHistory history, Chain chain) {
     Deque<NodeId> queue = new ArrayDeque<>(visited);
     while (!queue.isEmpty()) {
       NodeId ancestor = queue.removeFirst();
-      if (chain.findLastMergeWithChildren(
-              own -> own.getOperation().listNamedNodes().contains(ancestor))
+      if (chain
+              .getView()
+              .findLastMergeWithChildren(
+                  own -> own.getOperation().listNamedNodes().contains(ancestor))
           != null) {
         return true;
       }
@@ -291,7 +293,7 @@ record CauseFinder(TreeFacts tree, FactHistory history, Chain chain) {
   /** Returns the parents that the view can have given {@code node}. */
   private List<NodeId> listPossibleParents(NodeId node) {
     Fact fact = Fact.ofParent(node);
-    List<OwnOperation> placements = chain.listOperationsInView(fact);
+    List<OwnOperation> placements = chain.getView().listOperationsInView(fact);
     Value parentAtBase = history.getPositionAt(fact, chain.getBase());
     if (placements.isEmpty() && !Values.isAbsent(parentAtBase)) {
       return List.of(NodeId.of(parentAtBase.getReference().getNode()));
@@ -356,7 +358,8 @@ record CauseFinder(TreeFacts tree, FactHistory history, Chain chain) {
     if (guard == GuardFailure.UNSEEN_CHANGE) {
       // Own work can have given a fact the same value in the view.
       candidates.sort(
-          Comparator.comparing(write -> !chain.listOperationsInView(write.fact).isEmpty()));
+          Comparator.comparing(
+              write -> !chain.getView().listOperationsInView(write.fact).isEmpty()));
     }
     List<Write> differing = new ArrayList<>();
     if (failedOperation != null
@@ -380,10 +383,12 @@ record CauseFinder(TreeFacts tree, FactHistory history, Chain chain) {
 
   /** Behind an own max or min, a write in either direction can move the result toward a bound. */
   private boolean hasOwnExtremum(Fact field) {
-    return chain.findLastCommitted(
-            field,
-            chain.getEffectiveBase(),
-            own -> own.getKind() == OperationKind.MAX || own.getKind() == OperationKind.MIN)
+    return chain
+            .getView()
+            .findLastCommitted(
+                field,
+                chain.getEffectiveBase(),
+                own -> own.getKind() == OperationKind.MAX || own.getKind() == OperationKind.MIN)
         != null;
   }
 
@@ -405,7 +410,7 @@ record CauseFinder(TreeFacts tree, FactHistory history, Chain chain) {
       }
     }
     return operations.stream()
-        .filter(own -> !chain.isCurrent(own) && isPossibleCause.test(own))
+        .filter(own -> !chain.getView().isCurrent(own) && isPossibleCause.test(own))
         .max(
             Comparator.comparing(CauseFinder::isUnpredicted)
                 .thenComparing(own -> isUnpredicted(own) && own.hasRunFallback())
@@ -451,14 +456,20 @@ record CauseFinder(TreeFacts tree, FactHistory history, Chain chain) {
       return cause;
     }
     OwnOperation own =
-        chain.findLastDivergent(
-            last -> !chain.isCurrent(last) && (last.hasFailed() || last.isMergeWithChildren()));
+        chain
+            .getView()
+            .findLastDivergent(
+                last ->
+                    !chain.getView().isCurrent(last)
+                        && (last.hasFailed() || last.isMergeWithChildren()));
     if (own == null) {
       // A mispredicted value changes no position unless a merge has read it.
-      boolean hasMerge = chain.findLastMergeWithChildren(_ -> true) != null;
+      boolean hasMerge = chain.getView().findLastMergeWithChildren(_ -> true) != null;
       own =
-          chain.findLastDivergent(
-              last -> !chain.isCurrent(last) && (hasMerge || last.isForwarded()));
+          chain
+              .getView()
+              .findLastDivergent(
+                  last -> !chain.getView().isCurrent(last) && (hasMerge || last.isForwarded()));
     }
     if (own == null) {
       return null;
@@ -482,13 +493,13 @@ record CauseFinder(TreeFacts tree, FactHistory history, Chain chain) {
 
   /** A write at or below the base was hidden by the predecessor that lowered the base. */
   private Failure createRefusal(GuardFailure guard, Writer writer, NodeId node) {
-    Chain.Link failed = writer.timestamp() > chain.getBase() ? null : chain.findLowestFailedLink();
+    ChainLink failed = writer.timestamp() > chain.getBase() ? null : chain.findLowestFailedLink();
     return failed != null && failed.getEffectiveBase() == chain.getEffectiveBase()
         ? createDependent(guard, failed)
         : Failure.createRefusal(guard, writer.toCommittedOperation(node.toBytes()));
   }
 
-  private static Failure createDependent(GuardFailure guard, Chain.Link failed) {
+  private static Failure createDependent(GuardFailure guard, ChainLink failed) {
     return Failure.createDependent(guard, Objects.requireNonNull(failed.failure));
   }
 }

@@ -38,7 +38,7 @@ record ChildrenGuard(TreeFacts tree, Chain chain, AuthorHistory author, NodeReso
     for (NodeId child : children.live()) {
       for (Fact fact : List.of(Fact.ofExistence(child), Fact.ofParent(child))) {
         // Other facts have no version above the effective base, and so explain nothing.
-        if (changed.contains(child) || !chain.listOperationsInView(fact).isEmpty()) {
+        if (changed.contains(child) || !chain.getView().listOperationsInView(fact).isEmpty()) {
           facts.add(fact);
         }
       }
@@ -46,13 +46,14 @@ record ChildrenGuard(TreeFacts tree, Chain chain, AuthorHistory author, NodeReso
 
     boolean isProven =
         observedHash.isEmpty()
-            && chain.findLastExpansion() == null
+            && chain.getView().findLastExpansion() == null
             && edges.stream().allMatch(edge -> author.isUnchanged(edge, chain.getEffectiveBase()))
             // A move that was to take a child away names no fact of the parent.
             && facts.stream()
                 .filter(fact -> !fact.node().equals(parent))
                 .noneMatch(fact -> author.isMispredicted(fact, chain.getEffectiveBase()))
-            && facts.stream().allMatch(fact -> chain.findLastFailed(fact, _ -> true) == null);
+            && facts.stream()
+                .allMatch(fact -> chain.getView().findLastFailed(fact, _ -> true) == null);
     if (!isProven) {
       throw new FailedGuard(GuardFailure.CHILDREN_CHANGED, problem, facts);
     }

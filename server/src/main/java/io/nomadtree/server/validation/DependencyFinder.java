@@ -27,10 +27,10 @@ record DependencyFinder(
 
   /**
    * Adds those that were to ensure a node which is not live, or to write a field whose guard is
-   * false. {@link Chain#listInsertDependencies} has the others.
+   * false. {@link AuthorView#listInsertDependencies} has the others.
    */
   void collectDependencies(Set<TransactionId> ids) {
-    Chain.Link current = chain.getCurrent();
+    ChainLink current = chain.getCurrent();
     if (!chain.hasFailedPendingPredecessor() || !current.transaction.defects().isEmpty()) {
       return;
     }
@@ -43,7 +43,9 @@ record DependencyFinder(
             if (node.isEnsured() && visitedFacts.add(existence)) {
               addDependency(
                   node,
-                  chain.findLastFailed(existence, own -> own.getKind() == OperationKind.ENSURE),
+                  chain
+                      .getView()
+                      .findLastFailed(existence, own -> own.getKind() == OperationKind.ENSURE),
                   () -> !isLive(node, NodeHistory.LATEST) && !isLive(node, chain.getBase()),
                   ids);
             }
@@ -55,7 +57,7 @@ record DependencyFinder(
             if (visitedFacts.add(field) && canDependOnValue(access)) {
               addDependency(
                   access.node(),
-                  chain.findLastFailed(field, _ -> true),
+                  chain.getView().findLastFailed(field, _ -> true),
                   () -> isGuardFalse(access) && author.isWrittenByChain(field, chain.getBase()),
                   ids);
             }

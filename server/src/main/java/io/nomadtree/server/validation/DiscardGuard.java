@@ -38,7 +38,7 @@ record DiscardGuard(
     try {
 
       // A failed or mispredicted operation can have hidden a fact that nobody has written since.
-      boolean needsAllFacts = chain.isReplayed() || chain.hasMisleadingOperation();
+      boolean needsAllFacts = chain.isReplayed() || chain.getView().hasMisleadingOperation();
       requireShown(root, readSubtree(root, needsAllFacts ? 0 : chain.getEffectiveBase()), observed);
       if (!Objects.equals(tree.readOptionalFacts(() -> hasHash(root, observed.hash())), true)) {
         chain.addUnobserved();
@@ -172,7 +172,7 @@ record DiscardGuard(
 
     history.listEnsuredPath(root).forEach(node -> facts.add(Fact.ofExistence(node)));
     OwnOperation cause =
-        findLast(facts, fact -> chain.findLastFailed(fact, DiscardGuard::hidesData));
+        findLast(facts, fact -> chain.getView().findLastFailed(fact, DiscardGuard::hidesData));
     Predicate<NodeId> isListed = createListedTest(observed);
     List<Fact> unlisted =
         discarded.losses().stream()
@@ -183,7 +183,8 @@ record DiscardGuard(
       cause =
           findLast(
               unlisted,
-              fact -> chain.findLastFailed(fact, own -> own.getKind() == OperationKind.MOVE));
+              fact ->
+                  chain.getView().findLastFailed(fact, own -> own.getKind() == OperationKind.MOVE));
     }
     if (cause == null) {
       cause = findLast(unlisted, this::findOwnPlacement);
@@ -191,18 +192,20 @@ record DiscardGuard(
     boolean lacksRoot = observed.hash().isEmpty() || observed.hash().equals(HASH_OF_NOTHING);
     if (cause == null && lacksRoot) {
       // That merge can have ended the node in the view alone, and shown its children elsewhere.
-      cause = chain.findLastExpansion();
+      cause = chain.getView().findLastExpansion();
       // Successive deletes can have hidden the node since long before the effective base.
-      cause = cause == null && !chain.isReplayed() ? chain.findLastHidingEnding() : cause;
+      cause = cause == null && !chain.isReplayed() ? chain.getView().findLastHidingEnding() : cause;
     }
     if (cause == null && !chain.isReplayed() && lacksRoot) {
       // The node can have been anywhere below what the failed operation ended in the view.
       cause =
-          chain.findLastDivergent(
-              own ->
-                  own.hasFailed()
-                      && (own.getKind() == OperationKind.DELETE
-                          || own.getKind() == OperationKind.MERGE));
+          chain
+              .getView()
+              .findLastDivergent(
+                  own ->
+                      own.hasFailed()
+                          && (own.getKind() == OperationKind.DELETE
+                              || own.getKind() == OperationKind.MERGE));
     }
     if (cause != null) {
       throw new FailedGuard(GUARD, problem, cause);
@@ -238,7 +241,8 @@ record DiscardGuard(
   private Predicate<NodeId> createListedTest(Observed observed) {
     if (observed.hash().isEmpty()) {
       long timestamp = chain.getCurrent().timestamp;
-      return node -> chain.findLastCommitted(Fact.ofParent(node), timestamp - 1, _ -> true) != null;
+      return node ->
+          chain.getView().findLastCommitted(Fact.ofParent(node), timestamp - 1, _ -> true) != null;
     }
     Set<ByteString> listed = new HashSet<>(observed.nodes());
     return node -> listed.contains(node.toBytes());

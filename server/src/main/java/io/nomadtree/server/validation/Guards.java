@@ -94,7 +94,7 @@ public final class Guards {
 
   /** Adds what the retries of the failed transaction need. Call it once its effects are undone. */
   public void addDependencies(Verdict.Builder verdict) {
-    Set<TransactionId> ids = new LinkedHashSet<>(chain.listInsertDependencies());
+    Set<TransactionId> ids = new LinkedHashSet<>(chain.getView().listInsertDependencies());
     try {
       dependencies.collectDependencies(ids);
     } catch (MissingFact _) {

@@ -111,7 +111,7 @@ final class NodeResolver {
       return false;
     }
     Writer creator = history.getLatest().creator();
-    Chain.Link current = chain.getCurrent();
+    ChainLink current = chain.getCurrent();
     // A first attempt has seen what its base holds.
     boolean wasShown =
         creator.timestamp() <= chain.getBase() && !current.envelope.hasFirstAttempt();
@@ -178,10 +178,12 @@ final class NodeResolver {
     if (!node.isEnsured() || chain.isReplayed() || !hasNeverExisted(node)) {
       return null;
     }
-    return chain.findLastCommitted(
-        Fact.ofExistence(node),
-        chain.getBase(),
-        own -> own.getKind() == OperationKind.ENSURE && !own.getSubject().equals(node));
+    return chain
+        .getView()
+        .findLastCommitted(
+            Fact.ofExistence(node),
+            chain.getBase(),
+            own -> own.getKind() == OperationKind.ENSURE && !own.getSubject().equals(node));
   }
 
   /**
@@ -351,10 +353,13 @@ final class NodeResolver {
 
     if (value.getReference().getPinned()) {
       OwnOperation failedCreator =
-          chain.findLastFailed(
-              Fact.ofExistence(target),
-              own ->
-                  own.getKind() == OperationKind.INSERT || own.getKind() == OperationKind.ENSURE);
+          chain
+              .getView()
+              .findLastFailed(
+                  Fact.ofExistence(target),
+                  own ->
+                      own.getKind() == OperationKind.INSERT
+                          || own.getKind() == OperationKind.ENSURE);
       if ((failedCreator != null
               || chain.findPlaceholderVerdict(List.of()) != null
               || (!value.getReference().getIsCopy() && requiresPinTarget(target)))

@@ -77,13 +77,13 @@ final class OperationIndex {
 
   private void update() {
     for (; nextPosition < chain.getCurrent().position; nextPosition++, nextIndex = 0) {
-      Chain.Link link = chain.getLink(nextPosition);
+      ChainLink link = chain.getLink(nextPosition);
       appendOperations(link, link.operations.size());
     }
     appendOperations(chain.getCurrent(), chain.getOperationIndex());
   }
 
-  private void appendOperations(Chain.Link link, int endIndex) {
+  private void appendOperations(ChainLink link, int endIndex) {
     for (; nextIndex < endIndex; nextIndex++) {
       OwnOperation own = OwnOperation.create(link, link.transaction, nextIndex);
       if (condition.test(own)) {
@@ -99,13 +99,13 @@ final class OperationIndex {
     int linkCount = -chain.getFirstPosition();
     Search search = linkCount == 0 ? null : searchesByFact.get(fact);
     int skippedCount = search == null ? 0 : search.searchedLinkCount;
-    List<Chain.Link> links =
+    List<ChainLink> links =
         skippedCount == linkCount ? List.of() : predecessors.listCandidates(fact, skippedCount);
     if (links.isEmpty()) {
       return;
     }
     search = searchesByFact.computeIfAbsent(fact, _ -> new Search());
-    for (Chain.Link link : links) {
+    for (ChainLink link : links) {
       for (OwnOperation own : chain.loadOperations(link).listByFact(fact).reversed()) {
         if (condition.test(own) && search.foundTraits.add(own.getTraits(fact))) {
           chain.reserveRetainedOperation();

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param hasDefect whether it is malformed
  */
-record OwnOperation(Chain.Link link, int index, DecodedOperation operation, boolean hasDefect)
+record OwnOperation(ChainLink link, int index, DecodedOperation operation, boolean hasDefect)
     implements Comparable<OwnOperation> {
 
   /**
@@ -42,7 +42,7 @@ record OwnOperation(Chain.Link link, int index, DecodedOperation operation, bool
       @Nullable Value requestedParent) {}
 
   /** {@code transaction} is that of {@code link}, with its operations. */
-  static OwnOperation create(Chain.Link link, DecodedTransaction transaction, int index) {
+  static OwnOperation create(ChainLink link, DecodedTransaction transaction, int index) {
     boolean hasDefect =
         !transaction.defects().isEmpty() && transaction.defects().containsKey(index);
     return new OwnOperation(link, index, transaction.operations().get(index), hasDefect);

@@ -31,7 +31,7 @@ final class PredecessorIndex {
   }
 
   /** Returns them newest first, without the {@code skippedCount} newest ones of the chain. */
-  List<Chain.Link> listCandidates(Fact fact, int skippedCount) {
+  List<ChainLink> listCandidates(Fact fact, int skippedCount) {
     update();
     TreeSet<Integer> ages = new TreeSet<>();
     int hash = fact.computeHash();

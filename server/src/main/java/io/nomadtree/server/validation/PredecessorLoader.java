@@ -33,7 +33,7 @@ public final class PredecessorLoader {
   private final ChainMemory memory;
   private final LongConsumer memoryReserver;
   private final TransactionStore transactions;
-  private final LruCache<Chain.Link, PredecessorOperations> operationsByLink;
+  private final LruCache<ChainLink, PredecessorOperations> operationsByLink;
   private long summaryBytes;
   private long retainedBytes;
   private long loadedOperationBytes;
@@ -91,7 +91,7 @@ public final class PredecessorLoader {
     return location != null && location.getFailureTimestamp() != 0;
   }
 
-  PredecessorOperations loadOperations(Chain.Link link, int operationCount) {
+  PredecessorOperations loadOperations(ChainLink link, int operationCount) {
     PredecessorOperations operations = operationsByLink.get(link);
     if (operations != null) {
       return operations;

@@ -14,7 +14,7 @@ final class PredecessorOperations {
   private @Nullable List<OwnOperation> divergentOperations;
   private @Nullable Map<Fact, List<OwnOperation>> operationsByFact;
 
-  PredecessorOperations(Chain.Link link, DecodedTransaction transaction) {
+  PredecessorOperations(ChainLink link, DecodedTransaction transaction) {
     operations =
         IntStream.range(0, transaction.operations().size())
             .mapToObj(index -> OwnOperation.create(link, transaction, index))

@@ -47,7 +47,7 @@ final class PredecessorSummary {
     author = stored.getFirstAuthor().isEmpty() ? uploader : stored.getFirstAuthor();
     operationCount = transaction.operations().size();
     hasEnding = stored.getHasEnding() || transaction.hasEnding();
-    Chain.Link link = Chain.Link.createStored(envelope, verdict, uploader, author, 0, -1);
+    ChainLink link = ChainLink.createStored(envelope, verdict, uploader, author, 0, -1);
     IntStream.Builder hashes = IntStream.builder();
     boolean hasMisleading = false;
     boolean hasMerge = false;

@@ -89,7 +89,7 @@ final class RedirectGuard {
   }
 
   private void collectRedirects() {
-    Chain.Link current = chain.getCurrent();
+    ChainLink current = chain.getCurrent();
     if (!isRetriedOrRestored() && !chain.hasStoredPendingPredecessor()) {
       return;
     }
@@ -140,7 +140,7 @@ final class RedirectGuard {
   }
 
   private boolean isRetriedOrRestored() {
-    Chain.Link current = chain.getCurrent();
+    ChainLink current = chain.getCurrent();
     return current.isRetry() || isFromOtherEpoch(current.envelope);
   }
 

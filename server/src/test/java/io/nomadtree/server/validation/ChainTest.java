@@ -45,11 +45,11 @@ class ChainTest {
   @Test
   void reservesNoHeapForTheOperationsOfFurtherPredecessors() {
     addPredecessors(10, VerdictStatus.COMMITTED, Collections.nCopies(1000, ADD));
-    assertThat(beginTransaction().listOperationsInView(COUNTER)).hasSize(1);
+    assertThat(beginTransaction().getView().listOperationsInView(COUNTER)).hasSize(1);
     long shortChainBytes = reservedBytes;
     addPredecessors(90, VerdictStatus.COMMITTED, Collections.nCopies(1000, ADD));
 
-    assertThat(beginTransaction().listOperationsInView(COUNTER))
+    assertThat(beginTransaction().getView().listOperationsInView(COUNTER))
         .extracting(own -> own.link().timestamp, OwnOperation::index)
         .containsExactly(tuple(100L, 999));
     assertThat(shortChainBytes).isGreaterThan(1 << 20);
@@ -68,10 +68,10 @@ class ChainTest {
     store.write(batch);
     Chain chain = beginTransaction();
 
-    assertThat(chain.listOperationsInView(Fact.ofExistence(NodeId.ROOT))).isEmpty();
-    assertThat(chain.findLastFailed(COUNTER, _ -> true)).isNull();
-    assertThat(chain.findLastExpansion()).isNull();
-    assertThat(chain.hasMisleadingOperation()).isTrue();
+    assertThat(chain.getView().listOperationsInView(Fact.ofExistence(NodeId.ROOT))).isEmpty();
+    assertThat(chain.getView().findLastFailed(COUNTER, _ -> true)).isNull();
+    assertThat(chain.getView().findLastExpansion()).isNull();
+    assertThat(chain.getView().hasMisleadingOperation()).isTrue();
   }
 
   @Test
@@ -85,7 +85,7 @@ class ChainTest {
     addPredecessors(3, VerdictStatus.REFUSED, List.of(INSERT, rename));
     addPredecessors(2, VerdictStatus.COMMITTED, List.of(rename));
 
-    assertThat(beginTransaction().listOperationsInView(Fact.ofName(node)))
+    assertThat(beginTransaction().getView().listOperationsInView(Fact.ofName(node)))
         .extracting(own -> own.link().timestamp, OwnOperation::index)
         .containsExactly(tuple(2L, 0), tuple(3L, 1), tuple(5L, 0));
   }

@@ -123,7 +123,7 @@ class GuardsTest {
               .setBase(base)
               .setPendingPredecessorCount(pendingCount++);
       Stream.of(operations).forEach(transaction::addOperations);
-      Chain.Link link =
+      ChainLink link =
           chain.begin(
               new TransactionReader().read(transaction.build().toByteString()),
               clock,

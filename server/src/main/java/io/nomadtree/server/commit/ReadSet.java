@@ -25,7 +25,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The locks that an attempt holds, and the committed state that it has read under them. */
-final class Facts {
+final class ReadSet {
   /** The lock on a block of IDs, whose node is the first of them. */
   static final class BlockState extends LockState implements Query {
     /** Whether the block exists, or null if no round has read that. */
@@ -43,13 +43,13 @@ final class Facts {
   final Map<Query.PastField, FieldFact> pastFields = new LinkedHashMap<>();
   final Map<Query.WriterSummary, List<Writer>> writerSummaries = new HashMap<>();
   final Map<Cell, TreeFacts.Slot> slots = new LinkedHashMap<>();
-  final Map<Needs.Since, SubtreeFact> subtrees = new HashMap<>();
-  final Map<Needs.Since, ChildrenFact> children = new LinkedHashMap<>();
-  final Map<Needs.Since, DetailFact> details = new LinkedHashMap<>();
+  final Map<ReadRequests.Since, SubtreeFact> subtrees = new HashMap<>();
+  final Map<ReadRequests.Since, ChildrenFact> children = new LinkedHashMap<>();
+  final Map<ReadRequests.Since, DetailFact> details = new LinkedHashMap<>();
   final Map<TransactionId, TransactionFact> transactions = new LinkedHashMap<>();
   final Map<NodeId, AncestorCache.Entry> ancestors = new HashMap<>();
 
-  /** The answers for {@link Needs#recentAncestors}. One is empty if its shard is down. */
+  /** The answers for {@link ReadRequests#recentAncestors}. One is empty if its shard is down. */
   final Map<NodeId, Optional<AncestorCache.Entry>> recentAncestors = new HashMap<>();
 
   /** The ensured nodes that have never existed, and that no other attempt can create meanwhile. */
@@ -89,11 +89,11 @@ final class Facts {
   private @Nullable BlockState lastBlock;
 
   /** Allocates for the usual needs of {@code chunk}. */
-  Facts(List<QueuedTransaction> chunk) {
+  ReadSet(List<QueuedTransaction> chunk) {
     this(chunk, _ -> false, _ -> false);
   }
 
-  Facts(
+  ReadSet(
       List<QueuedTransaction> chunk,
       Predicate<NodeId> isShardDown,
       Predicate<NodeId> isShardBlocked) {

@@ -25,9 +25,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The locks and facts that the next round of an attempt has to get. It marks them in the entries of
- * {@link Facts}, so an attempt has one instance at a time, until {@link #encodeByShard}.
+ * {@link ReadSet}, so an attempt has one instance at a time, until {@link #encodeByShard}.
  */
-final class Needs {
+final class ReadRequests {
   record Since(NodeId node, long timestamp) {}
 
   final Set<Since> subtrees = new LinkedHashSet<>();
@@ -44,7 +44,7 @@ final class Needs {
   /** Whether {@link UploadContext#sources} has to load something. */
   boolean lacksSources;
 
-  private final Facts facts;
+  private final ReadSet facts;
   private final List<LockState> locks;
 
   /** In the order of the operations, which keeps those of one node and partition together. */
@@ -60,7 +60,7 @@ final class Needs {
   boolean hasAssumptions;
 
   /** Allocates for about {@code operationCount} needs. */
-  Needs(Facts facts, int operationCount) {
+  ReadRequests(ReadSet facts, int operationCount) {
     this.facts = facts;
     locks = new ArrayList<>(operationCount);
     items = new ArrayList<>(operationCount * 5 / 4);
@@ -90,7 +90,7 @@ final class Needs {
    * Asks for the facts of another attempt whose locks it has. It leaves out subtrees and long
    * texts, which can pass the limits of a single answer.
    */
-  void repeatQueries(Facts earlier) {
+  void repeatQueries(ReadSet earlier) {
     for (int i = 0; i < earlier.nodes.size(); i++) {
       NodeState node = earlier.nodes.get(i);
       if (node.stored != null && node.partition.held != null) {
@@ -152,7 +152,7 @@ final class Needs {
   }
 
   /** Asks whether {@code block} exists. */
-  void addBlock(Facts.BlockState block) {
+  void addBlock(ReadSet.BlockState block) {
     if (!block.isQueried) {
       block.isQueried = true;
       items.add(block);
@@ -285,12 +285,12 @@ final class Needs {
   /** Finds the part of the shard that owns a key. Consecutive items are usually on one shard. */
   private static final class RoundsByShard {
     final SortedMap<Integer, ShardRound> byShardId = new TreeMap<>();
-    private final Facts facts;
+    private final ReadSet facts;
     private final ShardMap shardMap;
     private KeyRange lastRange = KeyRange.ALL;
     private @Nullable ShardRound lastRound;
 
-    RoundsByShard(Facts facts, ShardMap shardMap) {
+    RoundsByShard(ReadSet facts, ShardMap shardMap) {
       this.facts = facts;
       this.shardMap = shardMap;
     }
