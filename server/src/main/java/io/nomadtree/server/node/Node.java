@@ -42,6 +42,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -71,16 +72,19 @@ final class Node implements AutoCloseable {
   /**
    * Returns when the node accepts requests. Its replicas can still be recovering. The node closes
    * {@code environment}.
+   *
+   * @param beforeListening runs once the replicas have started, and can delay the first request
    */
   static Node start(
       NodeConfiguration configuration,
       SystemEnvironment environment,
       Supplier<SyncMarker> openMarker,
-      boolean foundsCluster)
+      boolean foundsCluster,
+      Consumer<Node> beforeListening)
       throws IOException {
     Node node = new Node(configuration);
     try {
-      node.startComponents(environment, openMarker, foundsCluster);
+      node.startComponents(environment, openMarker, foundsCluster, beforeListening);
       return node;
     } catch (IOException | RuntimeException e) {
       node.close();
@@ -106,7 +110,10 @@ final class Node implements AutoCloseable {
   }
 
   private void startComponents(
-      SystemEnvironment environment, Supplier<SyncMarker> openMarker, boolean foundsCluster)
+      SystemEnvironment environment,
+      Supplier<SyncMarker> openMarker,
+      boolean foundsCluster,
+      Consumer<Node> beforeListening)
       throws IOException {
     int nodeId = configuration.nodeId();
     ClusterLayout layout = configuration.cluster();
@@ -221,6 +228,7 @@ final class Node implements AutoCloseable {
     api.getMetrics().addPageCache(service.getReadServices().pages());
     api.getMetrics().addTraffic(service.getTopology()::countCalls, connections::getMessageCount);
     monitor.start(api.getMetrics().getApi());
+    beforeListening.accept(this);
     api.listen(new InetSocketAddress(listenAddress, member.apiPort()), tls);
     shutdownSteps.add(() -> api.drainRequests(DRAIN_TIMEOUT));
     shutdownSteps.add(watches::close);

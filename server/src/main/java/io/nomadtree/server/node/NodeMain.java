@@ -8,7 +8,10 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Locale;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -23,6 +26,9 @@ public final class NodeMain {
   public static final int DEFAULT_WARM_UP_SECONDS = 180;
 
   private static final int BUSY_UPLOADS_PER_SECOND = 10;
+  private static final int SYNC_COUNT_BEFORE_LISTENING = 300;
+  private static final long MAX_LISTEN_DELAY_SECONDS = 10;
+  private static final Duration LISTEN_POLL_INTERVAL = Duration.ofMillis(20);
   private static final Logger LOGGER = LoggerFactory.getLogger(NodeMain.class);
 
   private NodeMain() {}
@@ -67,7 +73,8 @@ public final class NodeMain {
               configuration,
               environment,
               () -> new NodeMarker(configurationFile, configuration),
-              foundsCluster);
+              foundsCluster,
+              starting -> startWarmUp(starting, configuration, environment, warmUpSeconds));
     } catch (IOException | RuntimeException e) {
       if (logFile != null) {
         LOGGER.error("Cannot start", e);
@@ -78,20 +85,6 @@ public final class NodeMain {
     String greeting = "Node " + configuration.nodeId() + " listens on " + configuration.formatUrl();
     LOGGER.info("{}, pid {}", greeting, ProcessHandle.current().pid());
     System.out.println(greeting);
-    if (warmUpSeconds > 0) {
-      Thread.ofPlatform()
-          .daemon()
-          .name("warm-up")
-          .start(
-              () -> {
-                try {
-                  warmUp(node, configuration, Duration.ofSeconds(warmUpSeconds));
-                } finally {
-                  environment.setWarmingUp(false);
-                }
-              });
-    }
-
     if (Boolean.getBoolean(EXIT_ON_END_OF_INPUT_PROPERTY)) {
       System.in.transferTo(OutputStream.nullOutputStream());
     } else {
@@ -106,14 +99,53 @@ public final class NodeMain {
     LOGGER.error("Thread {} failed", thread.getName(), failure);
   }
 
-  private static void warmUp(Node node, NodeConfiguration configuration, Duration timeout) {
-    LOGGER.info("Warming up for at most {} s", timeout.toSeconds());
+  /**
+   * Returns when the node should accept requests. A device leaves a closed port at once, whereas
+   * the first syncs of a new JVM take about a second. But a node that leads is needed regardless.
+   */
+  private static void startWarmUp(
+      Node node,
+      NodeConfiguration configuration,
+      SystemEnvironment environment,
+      int timeoutSeconds) {
+    if (timeoutSeconds <= 0) {
+      return;
+    }
+    LOGGER.info("Warming up for at most {} s", timeoutSeconds);
     long startNanos = System.nanoTime();
+    LongSupplier elapsedSeconds =
+        () -> Duration.ofNanos(System.nanoTime() - startNanos).toSeconds();
     WarmUp warmUp =
         new WarmUp(
             configuration.dataDirectory().resolve(".warm-up"),
             configuration.tls() != null,
-            () -> System.nanoTime() - startNanos > timeout.toNanos() || isBusy(node));
+            () -> elapsedSeconds.getAsLong() >= timeoutSeconds || isBusy(node));
+    Thread.ofPlatform()
+        .daemon()
+        .name("warm-up")
+        .start(
+            () -> {
+              try {
+                runWarmUp(warmUp, startNanos);
+              } finally {
+                environment.setWarmingUp(false);
+              }
+            });
+    while (environment.isWarmingUp()
+        && warmUp.getSyncCount() < SYNC_COUNT_BEFORE_LISTENING
+        && elapsedSeconds.getAsLong() < MAX_LISTEN_DELAY_SECONDS
+        && isFollower(node)) {
+      LockSupport.parkNanos(LISTEN_POLL_INTERVAL.toNanos());
+    }
+  }
+
+  /** Returns whether the node has replicas, and leads none. */
+  private static boolean isFollower(Node node) {
+    List<ReplicaStatus> replicas = node.getStatus().getReplicasList();
+    return !replicas.isEmpty() && replicas.stream().noneMatch(ReplicaStatus::getServing);
+  }
+
+  private static void runWarmUp(WarmUp warmUp, long startNanos) {
     warmUp.run().ifPresent(cause -> LOGGER.warn("The warm-up is incomplete: {}", cause));
     LOGGER.info(
         "The warm-up ended after {} s, with {} sample syncs and {} commits",

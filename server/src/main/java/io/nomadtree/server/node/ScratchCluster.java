@@ -101,7 +101,8 @@ final class ScratchCluster implements AutoCloseable {
               configuration,
               new SystemEnvironment(failureHandler),
               SharedMemoryMarker::createPrivate,
-              /* foundsCluster= */ true));
+              /* foundsCluster= */ true,
+              _ -> {}));
     }
   }
 

@@ -91,11 +91,17 @@ public final class ShardMeter {
           (int) ((uploadCount - windowStartCount) * 1000 / (nowMillis - windowStartMillis));
       windowStartCount = uploadCount;
       windowStartMillis = nowMillis;
+    } else {
+      // The mean of the open window is at least this. A warm-up ends as soon as it shows load.
+      uploadsPerSecond =
+          (int)
+              Math.max(
+                  uploadsPerSecond, (uploadCount - windowStartCount) * 1000 / RATE_WINDOW_MILLIS);
     }
     if (nowMillis >= nextSizeMillis) {
       nextSizeMillis = nowMillis + SIZE_INTERVAL_MILLIS;
       KeyRange measured = range;
-      // A restore writes keys directly, so nothing may cache the tree before it has ended.
+      // During a restore, the tree is incomplete.
       boolean readsTree =
           range.contains(NodeId.ROOT.placementKey()) && !awaitsRestore.getAsBoolean();
       var _ =
