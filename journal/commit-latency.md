@@ -80,3 +80,38 @@ These were compared by reasoning, and none was built.
 
 With one shard there is no two-phase commit at all, and the rate was the same
 ([event-scheduling.md](event-scheduling.md#the-shard-count)). That bounds what any of these can gain.
+
+## A window for batches
+
+The goal was to cut the peers, Raft, the log and the scheduling from 1.7 to 0.7 ms of a sync. **It is missed.** In one profile of `bench/measure-sync` on a busy machine, they were 23.7% of the CPU:
+
+| Part | Share |
+|---|---|
+| The record's write and fsync; the end marker's; filling spare files, which ends once the log reuses its own | 2.4%; 1.7%; 1.8% |
+| Writing, polling and reading the sockets; TLS | 2.9%; 1.9% |
+| Parking and waking | 2.5% |
+| MicroRaft | 0.8% |
+| Framing and parsing | 1.5% |
+| All other methods, none above 0.4% | 8% |
+
+So replacing MicroRaft would gain little, and half of the cost follows the number of fsyncs, writes and wake-ups. [A window](../experiments/batch-window/README.md) should lower those.
+One saturated run on a busy machine, with 7 to 17 periods for each variant:
+
+| Delay of the log; of the sockets | Log commits for each sync | CPU ms for each sync: mean; median |
+|---|---|---|
+| None | 1.14 | 9.16; 8.68 |
+| 4 ms; none | 0.62 | 8.70; 8.58 |
+| 2 ms; 2 ms | 0.73 | 8.97; 8.50 |
+| 6 ms; 4 ms | 0.52 | 8.61; 8.57 |
+
+Half of the fsyncs are worth 1 to 6% of the CPU, and by arithmetic cost a sync 10 to 30 ms. The wait matters more, so there is no window.
+
+## Why a commit keeps its second fsync
+
+With one durable write, recovery cannot tell a torn last record, which nobody has acknowledged, from an acknowledged one that was damaged. These were compared by reasoning:
+
+| Design | Why not |
+|---|---|
+| The marker in the record's fsync | After a power loss it can be on the disk without the record. Two such replicas would count as lost, and their shard would need a restore |
+| The marker synced later, or only by the next record | Under load, the last acknowledged record is always uncovered at a power loss. Its damage on one replica, with the loss of the other, would then drop a commit silently |
+| Each record twice in one write | It survives one damage, as today. But the doubled bytes should cost about what the marker does |

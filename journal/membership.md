@@ -103,3 +103,9 @@ Three replicas in the home set and two elsewhere would need one move less, but w
 
 The root's leader first listed its children also during a restore. Seed 2 of `ArchiveScenario` then restored a tree that lacked a node of the root's partition, and passed without that read.
 A restore ends by replacing the tree's caches, and assumes that nothing has read them; `LogPreloader` waits for the same reason.
+
+## The cluster version
+
+With one step, a follower could log an entry of a new format before it has saved the map that forbids its former release. A rollback would then replay that entry and drop its unknown fields.
+Comparing versions in the handshake does not close that gap, because a replay needs no peer. So the version rises in two steps, and becomes active only after every node has reported it as saved.
+No format depends on it yet. The simulation tests the agreement; an upgrade between two real builds under load has not been run.

@@ -19,6 +19,7 @@ import picocli.CommandLine.Command;
       DrainCommand.class,
       SplitCommand.class,
       ConfigureCommand.class,
+      UpgradeCommand.class,
       SetArchiveCommand.class,
       SalvageCommand.class,
     })

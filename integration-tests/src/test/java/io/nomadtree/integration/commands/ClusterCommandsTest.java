@@ -129,6 +129,12 @@ class ClusterCommandsTest {
 
     assertThat(runOnCluster("configure", "--replace-after=1h").assertSuccess())
         .contains("--replicas=3", "--replace-after=3600s");
+    assertThat(
+            runCommand("cluster", "upgrade", "finalize", "--data-dir=" + directory).assertSuccess())
+        .contains("Cluster version 0 is active.");
+    assertThat(
+            runCommand("cluster", "upgrade", "status", "--data-dir=" + directory).assertSuccess())
+        .contains("Node 3 supports version 0.");
     assertThat(runOnCluster("split", "--shard=1").assertSuccess()).contains("Shard 2 now has");
     assertThat(runOnCluster("add-node", "--zone=east").assertSuccess()).contains("node 4: https");
     assertThat(runOnCluster("drain", "--node=1").assertSuccess()).contains("Node 1 is removed");

@@ -29,6 +29,7 @@ import io.nomadtree.server.shard.ShardKeys;
 import io.nomadtree.server.storage.FileStorageEngine;
 import io.nomadtree.server.storage.SyncMarker;
 import io.nomadtree.server.sync.NodeCore;
+import io.nomadtree.server.topology.ClusterVersions;
 import io.nomadtree.server.topology.NodeResources;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -67,6 +68,15 @@ final class Node implements AutoCloseable {
 
   private Node(NodeConfiguration configuration) {
     this.configuration = configuration;
+  }
+
+  static Node start(
+      NodeConfiguration configuration,
+      SystemEnvironment environment,
+      Supplier<SyncMarker> openMarker,
+      boolean foundsCluster)
+      throws IOException {
+    return start(configuration, environment, openMarker, foundsCluster, _ -> {});
   }
 
   /**
@@ -157,7 +167,9 @@ final class Node implements AutoCloseable {
     NodeCore service =
         new NodeCore(
             new NodeResources(
-                member.toNode(),
+                member.toNode().toBuilder()
+                    .setMaxClusterVersion(ClusterVersions.MAX_VERSION)
+                    .build(),
                 layout.createFoundingMap(),
                 foundsCluster,
                 environment,

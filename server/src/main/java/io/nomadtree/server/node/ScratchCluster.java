@@ -101,8 +101,7 @@ final class ScratchCluster implements AutoCloseable {
               configuration,
               new SystemEnvironment(failureHandler),
               SharedMemoryMarker::createPrivate,
-              /* foundsCluster= */ true,
-              _ -> {}));
+              /* foundsCluster= */ true));
     }
   }
 

@@ -151,6 +151,7 @@ final class Controller {
             reports.put(nodeId, received.report);
           }
         });
+    ClusterVersions.activateIfSaved(next, reports);
     SharedShards.markShards(next, reports.values());
     new PlacementPlanner(
             next,

@@ -51,7 +51,7 @@ public final class MapEdits {
         yield 0;
       }
       case CONFIGURE -> {
-        configure(map, change.getConfigure());
+        configure(map, change.getConfigure(), isResponsive);
         yield 0;
       }
       case KIND_NOT_SET ->
@@ -122,7 +122,11 @@ public final class MapEdits {
     }
   }
 
-  private static void configure(ClusterMap.Builder map, ClusterSettings settings) {
+  private static void configure(
+      ClusterMap.Builder map, ClusterSettings settings, IntPredicate isResponsive) {
+    if (settings.hasClusterVersion()) {
+      ClusterVersions.checkChange(map, settings.getClusterVersion(), isResponsive);
+    }
     int count = settings.getReplicaCount();
     if (settings.hasReplicaCount() && count != map.getSettings().getReplicaCount()) {
       // With an empty disk, the founder of a group of one would found the group again.

@@ -69,6 +69,7 @@ public final class Topology {
     scheduler = node.environment().createScheduler("topology");
     store = MapStore.open(node.storage(), node.foundingMap());
     map = store.getMap();
+    ClusterVersions.checkSupported(map, node.self());
     isFounded = node.foundsCluster() || !node.replication().listStoredGroupIds().isEmpty();
     if (store.hasRemovalNotice()) {
       LOGGER.warn("The cluster has removed this node, which therefore serves no shard");
@@ -235,6 +236,7 @@ public final class Topology {
   private void accept(ClusterMap committed) {
     if (committed.getVersion() > map.getVersion()) {
       store.save(committed);
+      ClusterVersions.checkSupported(committed, node.self());
       router.updateShardMap(ClusterMaps.toShardMap(committed));
       announce(committed);
       map = committed;
@@ -293,6 +295,7 @@ public final class Topology {
     NodeReport.Builder report =
         NodeReport.newBuilder()
             .setMapVersion(map.getVersion())
+            .setSavedClusterVersion(map.getSettings().getClusterVersion())
             .setNode(node.self())
             .setIsWarmingUp(node.environment().isWarmingUp())
             .setMinCpuPercent(loadMeter.getRecentCpuPercents().getMin())

@@ -55,6 +55,7 @@ final class SimulatedCluster {
   private record Program(SimulatedProcess process, NodeCore core, RaftReplication replication) {}
 
   private final Simulation simulation;
+  private int maxClusterVersion;
   private final ClusterMap foundingMap;
   private NodeSettings settings;
   private Function<SimulatedProcess, ArchiveSettings> archive;
@@ -134,7 +135,7 @@ final class SimulatedCluster {
     NodeCore core =
         new NodeCore(
             new NodeResources(
-                describeNode(nodeId),
+                describeNode(nodeId).toBuilder().setMaxClusterVersion(maxClusterVersion).build(),
                 foundingMap,
                 /* foundsCluster= */ !isFounded,
                 process,
@@ -163,6 +164,11 @@ final class SimulatedCluster {
     settings =
         new NodeSettings(settings.retention(), settings.cacheBytes(), value)
             .withRestoreTarget(settings.isRestoreTarget());
+  }
+
+  /** For the nodes that start from now on. */
+  void setMaxClusterVersion(int value) {
+    maxClusterVersion = value;
   }
 
   private static ClusterNode describeNode(int nodeId) {
