@@ -26,11 +26,10 @@ import java.util.stream.IntStream;
  * Reads the tree and the inbox back after the storm. The coordinator and the regions together read
  * every node, and the checker verifies each read.
  *
+ * @param auditors each runs one read at a time
  * @param pastTimestamps those at which some of the subtrees are read too
  */
-record FinalAudit(Workload workload, Auditor auditor, List<Long> pastTimestamps) {
-  private static final int CONCURRENT_READ_COUNT = 16;
-
+record FinalAudit(Workload workload, List<Auditor> auditors, List<Long> pastTimestamps) {
   /** Reads the warehouses and territories of {@code region}, and returns the lowest stock. */
   long auditRegion(Region region) throws InterruptedException {
     TreeLayout layout = new TreeLayout(workload.tree());
@@ -48,10 +47,10 @@ record FinalAudit(Workload workload, Auditor auditor, List<Long> pastTimestamps)
           territoryReads);
     }
     // The nodes of all current territories would double the history.
-    Parallel.forEach(
+    Parallel.distribute(
         territoryReads,
-        CONCURRENT_READ_COUNT,
-        request -> {
+        auditors,
+        (auditor, request) -> {
           if (request.hasTimestamp()) {
             auditor.readSubtree(request, _ -> {});
           } else {
@@ -59,10 +58,11 @@ record FinalAudit(Workload workload, Auditor auditor, List<Long> pastTimestamps)
           }
         });
     LongAccumulator lowestStock = new LongAccumulator(Math::min, workload.tree().initialStock());
-    Parallel.forEach(
+    Parallel.distribute(
         reads,
-        CONCURRENT_READ_COUNT,
-        request -> auditor.readSubtree(request, node -> accumulateStock(node, lowestStock)));
+        auditors,
+        (auditor, request) ->
+            auditor.readSubtree(request, node -> accumulateStock(node, lowestStock)));
     return lowestStock.get();
   }
 
@@ -77,7 +77,7 @@ record FinalAudit(Workload workload, Auditor auditor, List<Long> pastTimestamps)
     }
     addReads(TreeLayout.subscribeToSubtree(layout.getPricesPath()), 1, random, reads);
     addReads(TreeLayout.subscribeToSubtree(layout.getKeyAccountsPath()), 1, random, reads);
-    Parallel.forEach(reads, CONCURRENT_READ_COUNT, read -> auditor.readSubtree(read, _ -> {}));
+    Parallel.distribute(reads, auditors, (auditor, read) -> auditor.readSubtree(read, _ -> {}));
   }
 
   /**
@@ -97,7 +97,7 @@ record FinalAudit(Workload workload, Auditor auditor, List<Long> pastTimestamps)
   /** Returns how many of {@code failedOrders} are in the inbox with the bytes that were sent. */
   long countOrdersInInbox(List<FailedOrder> failedOrders) {
     Set<ByteString> inbox =
-        auditor.readInbox().stream()
+        auditors.getFirst().readInbox().stream()
             .map(record -> record.getTransaction().toByteString())
             .collect(Collectors.toSet());
     return failedOrders.stream()
@@ -115,7 +115,8 @@ record FinalAudit(Workload workload, Auditor auditor, List<Long> pastTimestamps)
         .stream()
         .allMatch(
             siblings ->
-                auditor
+                auditors
+                    .getFirst()
                     .listChildNames(siblings.getKey())
                     .equals(siblings.getValue().stream().map(getName::apply).sorted().toList()));
   }

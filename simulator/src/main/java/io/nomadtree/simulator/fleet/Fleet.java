@@ -8,9 +8,12 @@ import io.nomadtree.simulator.plan.FleetPlan;
 import io.nomadtree.simulator.plan.Region;
 import io.nomadtree.simulator.report.DeviceOutcome;
 import io.nomadtree.simulator.report.SyncTiming;
+import io.nomadtree.simulator.wholesale.BackOffice;
 import io.nomadtree.simulator.wholesale.OfficeCounts;
 import io.nomadtree.simulator.wholesale.OfficeRound;
 import io.nomadtree.simulator.wholesale.TreeLayout;
+import io.nomadtree.simulator.wholesale.TreeLoader;
+import io.nomadtree.simulator.workload.Workload;
 import java.io.EOFException;
 import java.io.IOException;
 import java.net.SocketException;
@@ -168,13 +171,15 @@ final class Fleet {
 
   private static Map<String, String> issueTokens(Testbed testbed, int processIndex) {
     TreeLayout layout = new TreeLayout(testbed.workload().tree());
-    return Stream.concat(
-            Stream.of(
-                layout.getTemplatePrincipal(),
-                layout.getOfficePrincipal(
-                    new Region(processIndex, testbed.workload().fleet().processCount()))),
-            new FleetPlan(testbed.workload())
-                .getProfiles(processIndex).stream().map(layout::getRepPrincipal))
+    Workload workload = testbed.workload();
+    Region region = new Region(processIndex, workload.fleet().processCount());
+    int officeCount = Math.max(TreeLoader.LOADER_COUNT, BackOffice.countDevices(workload));
+    return Stream.of(
+            List.of(layout.getTemplatePrincipal()),
+            layout.listOfficePrincipals(region, officeCount),
+            new FleetPlan(workload)
+                .getProfiles(processIndex).stream().map(layout::getRepPrincipal).toList())
+        .flatMap(List::stream)
         .collect(Collectors.toMap(Principal::subject, testbed::issueToken));
   }
 }

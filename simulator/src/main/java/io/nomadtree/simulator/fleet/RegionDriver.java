@@ -72,14 +72,16 @@ final class RegionDriver implements AutoCloseable {
   }
 
   private void auditRegion(List<Long> pastTimestamps) throws IOException, InterruptedException {
-    try (Auditor auditor =
-        devices.openAuditor(
-            region.qualifyName("auditor"),
-            new TreeLayout(workload.tree()).getOfficePrincipal(region))) {
-      coordinator.send(
-          new Message.Audited(
-              new FinalAudit(workload, auditor, pastTimestamps).auditRegion(region),
-              office.getCounts().toMap()));
+    List<Auditor> auditors =
+        new TreeLayout(workload.tree())
+            .listOfficePrincipals(region, TreeLoader.LOADER_COUNT).stream()
+                .map(principal -> devices.openAuditor("auditor-" + principal.subject(), principal))
+                .toList();
+    try {
+      long lowestStock = new FinalAudit(workload, auditors, pastTimestamps).auditRegion(region);
+      coordinator.send(new Message.Audited(lowestStock, office.getCounts().toMap()));
+    } finally {
+      auditors.forEach(Auditor::close);
     }
   }
 }

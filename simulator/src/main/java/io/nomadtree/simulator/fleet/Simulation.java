@@ -89,7 +89,7 @@ public final class Simulation {
 
       progress.startPhase("audit", "reading snapshots and the inbox");
       long lowestStock = fleet.auditRegions(office.getWatermarks(), officeCounts);
-      FinalAudit sharedAudit = new FinalAudit(workload, auditor, office.getWatermarks());
+      FinalAudit sharedAudit = new FinalAudit(workload, List.of(auditor), office.getWatermarks());
       sharedAudit.auditSharedNodes();
       Report.Audit audit =
           new Report.Audit(

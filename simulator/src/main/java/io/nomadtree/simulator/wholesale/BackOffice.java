@@ -8,9 +8,7 @@ import io.nomadtree.simulator.workload.TreeSettings;
 import io.nomadtree.simulator.workload.Workload;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Function;
 import java.util.stream.Gatherers;
-import java.util.stream.IntStream;
 
 /**
  * The online users of one region: a device that maintains its stock, and clerks who work on its
@@ -34,15 +32,17 @@ public final class BackOffice implements AutoCloseable {
     layout = new TreeLayout(workload.tree());
     tree = workload.tree();
     sales = new SalesModel(workload);
-    Function<String, OfficeDevice> openDevice =
-        name ->
-            new OfficeDevice(
-                devices, region.qualifyName(name), layout.getOfficePrincipal(region), templates);
-    stockDevice = openDevice.apply("stock");
-    clerks =
-        IntStream.range(0, Math.ceilDiv(workload.backOffice().clerkCount(), region.regionCount()))
-            .mapToObj(index -> openDevice.apply("clerk-" + index))
+    List<OfficeDevice> officeDevices =
+        layout.listOfficePrincipals(region, countDevices(workload)).stream()
+            .map(principal -> new OfficeDevice(devices, principal.subject(), principal, templates))
             .toList();
+    stockDevice = officeDevices.getFirst();
+    clerks = officeDevices.subList(1, officeDevices.size());
+  }
+
+  /** Returns the number of devices in each region. */
+  public static int countDevices(Workload workload) {
+    return 1 + Math.ceilDiv(workload.backOffice().clerkCount(), workload.fleet().processCount());
   }
 
   /** Returns when each of the region's transactions in {@code round} has its verdict. */

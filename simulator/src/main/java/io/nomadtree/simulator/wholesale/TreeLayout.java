@@ -7,6 +7,7 @@ import io.nomadtree.simulator.plan.Region;
 import io.nomadtree.simulator.workload.TreeSettings;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** The names in the wholesaler's tree, and who carries and may change which part of it. */
 public final class TreeLayout {
@@ -190,9 +191,14 @@ public final class TreeLayout {
         List.of(getWarehousePath(rep.warehouse())));
   }
 
-  /** Returns the principal of all of a region's loaders, clerks and auditors. */
-  public Principal getOfficePrincipal(Region region) {
-    return getOfficePrincipal(region.qualifyName("office"));
+  /**
+   * Returns the principals of a region's loaders, clerks and auditors. Concurrent devices need one
+   * each, because a node paces the concurrent requests of a subject.
+   */
+  public List<Principal> listOfficePrincipals(Region region, int count) {
+    return IntStream.range(0, count)
+        .mapToObj(index -> getOfficePrincipal(region.qualifyName("office-" + index)))
+        .toList();
   }
 
   public Principal getOfficePrincipal(String name) {

@@ -31,7 +31,7 @@ import java.util.stream.Stream;
  * transactions, so the seed decides every node's ID and shard.
  */
 public final class TreeLoader {
-  private static final int LOADER_COUNT = 12;
+  public static final int LOADER_COUNT = 12;
   private static final int OPERATIONS_PER_TRANSACTION = 3000;
 
   private final TreeLayout layout;
@@ -58,10 +58,13 @@ public final class TreeLoader {
   /** Loads what all regions share, at an unused root: the top nodes, prices and key accounts. */
   public void loadSharedNodes(Templates templates) throws InterruptedException {
     createTopNodes();
-    Principal principal = layout.getOfficePrincipal("catalog-loader");
+    List<Principal> principals =
+        listIndexes(LOADER_COUNT).stream()
+            .map(index -> layout.getOfficePrincipal("catalog-loader-" + index))
+            .toList();
     runBatches(
         "price-loader",
-        principal,
+        principals,
         devices::createCompactStore,
         List.of(TreeLayout.subscribeToNode(layout.getPricesPath())),
         splitItems("prices", listIndexes(tree.productCount()), 1, this::insertProduct));
@@ -79,7 +82,7 @@ public final class TreeLoader {
               (transaction, _, random) ->
                   sales.insertPastOrder(transaction, transaction.resolve(path), random)));
     }
-    runBatches("order-loader", principal, templates::createPriceStore, subscriptions, orders);
+    runBatches("order-loader", principals, templates::createPriceStore, subscriptions, orders);
   }
 
   /** Loads the warehouses and territories of {@code region}, after the shared nodes. */
@@ -109,7 +112,7 @@ public final class TreeLoader {
     subscriptions.add(TreeLayout.subscribeToSubtree(layout.getPricesPath()));
     runBatches(
         region.qualifyName("loader"),
-        layout.getOfficePrincipal(region),
+        layout.listOfficePrincipals(region, LOADER_COUNT),
         templates::createPriceStore,
         subscriptions,
         batches);
@@ -234,7 +237,7 @@ public final class TreeLoader {
 
   private void runBatches(
       String name,
-      Principal principal,
+      List<Principal> principals,
       Supplier<CompactStore> createStore,
       List<Subscription> subscriptions,
       List<Batch> batches)
@@ -246,7 +249,10 @@ public final class TreeLoader {
         loader -> {
           try (SimulatedDevice device =
               devices.openDevice(
-                  name + "-" + loader, principal, createStore.get(), devices.createConnection())) {
+                  name + "-" + loader,
+                  principals.get(loader),
+                  createStore.get(),
+                  devices.createConnection())) {
             device.sync(subscriptions);
             for (int i = loader; i < batches.size(); i += loaderCount) {
               loadBatch(device, batches.get(i));
