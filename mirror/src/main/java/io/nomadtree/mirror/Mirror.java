@@ -1,5 +1,6 @@
 package io.nomadtree.mirror;
 
+import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.core.TreePaths;
@@ -74,6 +75,12 @@ public final class Mirror {
           throw e;
         }
         reportProblem("reconnecting to PostgreSQL: " + Failures.describe(e));
+        Thread.sleep(RETRY_DELAY);
+      } catch (JsonProcessingException e) {
+        if (!isFollowing || !hasReachedCluster) {
+          throw e;
+        }
+        reportProblem("reading an incomplete page of the feed again");
         Thread.sleep(RETRY_DELAY);
       } catch (NomadtreeException e) {
         if (e.getCode() != ErrorCode.CURSOR_INVALID && e.getCode() != ErrorCode.HISTORY_PRUNED) {

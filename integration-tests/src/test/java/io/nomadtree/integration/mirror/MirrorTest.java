@@ -12,6 +12,7 @@ import io.nomadtree.integration.commands.CommandResult;
 import io.nomadtree.protocol.ReadRequest;
 import io.nomadtree.server.auth.Principal;
 import io.nomadtree.server.cluster.ClusterOrigin;
+import io.nomadtree.server.cluster.JsonClient;
 import io.nomadtree.server.cluster.LocalCluster;
 import io.nomadtree.server.cluster.LocalClusterOptions;
 import io.nomadtree.simulator.deterministic.RandomTransactions;
@@ -185,6 +186,41 @@ class MirrorTest {
 
     assertThat(postgres.queryRows("SELECT node_name, count FROM nomadtree.every"))
         .containsExactly("kept|1");
+  }
+
+  @Test
+  void followsErasuresThatHaveRewrittenTheEventsItLacks() throws Exception {
+    Path mapping = writeMapping(WHOLE_TREE);
+    commit(
+        tx -> {
+          tx.insert(NodeId.ROOT, "kept", Map.of("x", "secret", "count", 1));
+          tx.insert(
+              tx.insert(tx.insert(NodeId.ROOT, "secret", Map.of()), "b", Map.of()),
+              "old",
+              Map.of());
+        });
+    runMirror(mapping).assertSuccess();
+    commit(
+        tx -> {
+          tx.add(tx.resolve("/kept"), "count", 1);
+          tx.insert(tx.resolve("/secret/b"), "new", Map.of("x", "secret"));
+          tx.move(tx.resolve("/secret/b/old"), tx.resolve("/kept"));
+        });
+    JsonClient api = new JsonClient(cluster.getEndpoint());
+    CommandResult.runCommand("erase", "/secret", "--reason", "1", "--cluster", clusterDirectory)
+        .assertSuccess();
+    CommandResult.runCommand(
+            "erase", "/kept", "--fields", "x,count", "--reason", "2", "--cluster", clusterDirectory)
+        .assertSuccess();
+    while (api.get("/v1/feed", Map.of()).toString().contains("secret")) {
+      Thread.sleep(50);
+    }
+
+    runMirror(mapping).assertSuccess();
+
+    assertThat(assertTablesEqualTree()).isEqualTo(2);
+    assertThat(postgres.queryRows("SELECT every::text FROM nomadtree.every"))
+        .noneMatch(row -> row.contains("secret"));
   }
 
   @Test
