@@ -11,8 +11,10 @@ import io.nomadtree.core.TransactionIds;
 import io.nomadtree.protocol.Verdict;
 import io.nomadtree.protocol.VerdictStatus;
 import io.nomadtree.server.cluster.ClusterOrigin;
+import io.nomadtree.server.cluster.JsonClient;
 import io.nomadtree.server.cluster.LocalCluster;
 import io.nomadtree.server.cluster.LocalClusterOptions;
+import io.nomadtree.server.json.Json;
 import io.nomadtree.simulator.deterministic.RandomTransactions;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -115,6 +117,21 @@ class RandomRevertTest {
           .contains("failed", "change of the rules");
     }
     assertThat(admin.get("/v1/inbox").get("transactions")).isEmpty();
+  }
+
+  @Test
+  void restoresNoErasedValue() throws Exception {
+    admin.commit(
+        "{'op':'insert','parent':'/','name':'a','fields':{'phone':'secret','city':'Bend'}}");
+    String id = admin.getId("/a");
+    JsonNode deletion =
+        admin.transact("deletion", "{'op':'delete','node':'/a'}").get("transaction");
+    admin.post("/v1/erasures/create", "{'node':'%s','fields':['phone'],'reason':'1'}", id);
+
+    new JsonClient(cluster.getEndpoint())
+        .post("/v1/revert", Json.createObject().set("transaction", deletion));
+
+    assertThat(describeTree()).contains("Bend").doesNotContain("secret");
   }
 
   private static List<Verdict> syncDevice(Device device) {

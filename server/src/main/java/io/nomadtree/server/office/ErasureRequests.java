@@ -75,14 +75,7 @@ final class ErasureRequests {
   static ObjectNode listErasures(ClusterAccess cluster, Arguments request) {
     cluster.checkSupportOrAdministrator();
     int maxCount = request.getLimit(DEFAULT_LISTED_COUNT, MAX_LISTED_COUNT);
-    List<ErasureReport> reports = new ArrayList<>();
-    // No ID is 0.
-    for (long after = 0; ; after = reports.getLast().getErasure().getId()) {
-      if (!reports.addAll(
-          callRoot(cluster, ErasureRequest.newBuilder().setListAfter(after)).getListList())) {
-        break;
-      }
-    }
+    List<ErasureReport> reports = listReports(cluster);
     reports.sort(Comparator.comparingLong(report -> -report.getErasure().getTimestamp()));
     ObjectNode reply = Json.createObject().put("count", reports.size());
     ArrayNode erasures = reply.putArray("erasures");
@@ -91,6 +84,28 @@ final class ErasureRequests {
         .forEach(
             report -> erasures.add(ErasureFormatter.formatSummary(cluster, report.getErasure())));
     return reply;
+  }
+
+  /** Returns the timestamp up to which a snapshot can still show erased values, or 0. */
+  static long findUnrewrittenThrough(ClusterAccess cluster) {
+    return listReports(cluster).stream()
+        .map(ErasureReport::getErasure)
+        .filter(erasure -> erasure.getProgress().getRewrittenAt() == 0)
+        .mapToLong(erasure -> erasure.getThrough() == 0 ? Long.MAX_VALUE : erasure.getThrough())
+        .max()
+        .orElse(0);
+  }
+
+  private static List<ErasureReport> listReports(ClusterAccess cluster) {
+    List<ErasureReport> reports = new ArrayList<>();
+    // No ID is 0.
+    for (long after = 0; ; after = reports.getLast().getErasure().getId()) {
+      if (!reports.addAll(
+          callRoot(cluster, ErasureRequest.newBuilder().setListAfter(after)).getListList())) {
+        break;
+      }
+    }
+    return reports;
   }
 
   static ObjectNode readReport(ClusterAccess cluster, Arguments request) {

@@ -18,6 +18,7 @@ import io.nomadtree.server.json.Arguments;
 import io.nomadtree.server.json.Json;
 import io.nomadtree.server.json.TransactionJson;
 import io.nomadtree.server.json.ValueJson;
+import io.nomadtree.server.rpc.Futures;
 import io.nomadtree.server.rules.RuleParser;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -46,6 +47,7 @@ final class Reverts {
   private final IdempotencyKeys keys;
   private final boolean isDryRun;
   private final boolean isPeriod;
+  private final long unrewrittenThrough;
   private long operationCount;
   private long byteCount;
 
@@ -56,6 +58,7 @@ final class Reverts {
     this.cluster = cluster;
     this.keys = keys;
     isDryRun = request.getFlag("dryRun");
+    unrewrittenThrough = ErasureRequests.findUnrewrittenThrough(cluster);
     isPeriod = !request.hasValue("transaction");
   }
 
@@ -163,6 +166,10 @@ final class Reverts {
     }
     if (cluster.findTransaction(id) != null) {
       return result.put("outcome", "alreadyReverted").put("revert", TransactionIds.format(id));
+    }
+    if (record.getVerdict().getTimestamp() - 1 <= unrewrittenThrough) {
+      // The revert would copy erased values from the history into new work.
+      throw Futures.createUnavailable("an erasure has yet to rewrite the history; try again later");
     }
     NetChange change = new NetChange(cluster, record);
     if (label.equals(ERASURE_LABEL) || change.nodes.contains(RuleParser.NODE)) {
