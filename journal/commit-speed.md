@@ -95,3 +95,11 @@ These ran at `dd66c06` with `nomadtree simulate`, at a load of 30 to 110, and ha
 
 The report has no commit gap. In the simulation, the longest time without a commit was 64 and 77 ms
 after a kill, and 1.7 and 1.8 s after a pause; the slowest upload took 0.5 s and 2.1 s.
+
+## Keys and records by upload
+
+A sync of 53 transactions writes 66 records and 74 other keys on each replica. We meant to store both by upload, and built neither.
+
+- **Transaction IDs.** Their keys cost about 2% of a sync's CPU, estimated from a profile: lookups, log entry, write buffer and flush. One list of nonces for each upload would save most of that.
+  But each new nonce must be proved unused, and a false positive of the filter would then read all lists of the store, cold. At 53 lookups for each upload, even 0.1% of them costs half of the gain, and an importer's store has millions.
+- **Records.** The uploads to a shared partition interleave by timestamp, and downloads and pruning read records in that order. Merging those of one upload saves only keys.

@@ -36,3 +36,23 @@ The first guess was the guard of the delete alone. There were five scans or copi
 | `Rows.applyHeader` copied the cached block | A block past its size limit leaves the cache |
 
 After the first two, the evaluation was 5% of the test's allocation, and the cached block 20%. Each chunk still reads the whole stored history once.
+
+## Timeouts between regions
+
+With 80 ms between three real nodes, 250 syncs a second and popular products that sell out, the median wait was 739 ms and the p99 5,962 ms (one run, busy machine).
+The rounds were not the cause. A log of the blocked locks, from a run that also lacked CPU, showed this chain:
+
+1. The last units of a product go to one upload at a time, and each holds its locks for four log rounds, or 320 ms.
+2. The uploads behind it time out after 50 ms, abort, and lose their position in the queue. Their next attempt waits for their own abort.
+3. A holder that waits on a second shard soon counts as in doubt, and fails those behind it.
+4. The waiting attempts fill the coordinator's 32 slots, and stop the uploads of all other warehouses.
+
+All three limits were tuned on loopback. They now grow with the shortest recent log round. A mean would also grow under overload, where [longer waits collapse](congestion-collapse.md).
+`RegionStormScriptTest`, in virtual milliseconds:
+
+| | p10 | p50 | p90 | p99 | Maximum |
+|---|---|---|---|---|---|
+| Before | 416 | 432 | 1,488 | 4,688 | 6,720 |
+| After | 416 | 424 | 856 | 1,336 | 1,640 |
+
+The rest is three or four uploads in turn for each product that sells out. Granting the next lock when a finish is appended, and not when it is applied, would shorten a turn by a quarter. It was not built.

@@ -2,6 +2,7 @@ package io.nomadtree.server.commit;
 
 import io.nomadtree.server.proto.AttemptKey;
 import io.nomadtree.server.runtime.Scheduler;
+import io.nomadtree.server.shard.LogLatency;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.LinkedHashMap;
@@ -24,6 +25,10 @@ final class AttemptBatcher {
   static final int MIN_ACTIVE_COUNT = 4;
 
   static final int MAX_ACTIVE_COUNT = 32;
+
+  /** Slow links make attempts last longer, so each such step of the log's latency adds as many. */
+  private static final long LATENCY_STEP_MILLIS = 10;
+
   static final int MAX_QUEUED_COUNT = 256;
 
   /** A batch that takes longer to prepare waits for locks or a slow shard, and the next starts. */
@@ -49,14 +54,16 @@ final class AttemptBatcher {
 
   private final Scheduler scheduler;
   private final LongSupplier monotonicMillis;
+  private final LogLatency logLatency;
   private final Deque<QueuedAttempt> queue = new ArrayDeque<>();
   private final SequencedMap<AttemptKey, Long> startMillisByActiveAttempt = new LinkedHashMap<>();
   private Batch lastBatch = new Batch(0, 0);
   private boolean isCheckScheduled;
 
-  AttemptBatcher(Scheduler scheduler, LongSupplier monotonicMillis) {
+  AttemptBatcher(Scheduler scheduler, LongSupplier monotonicMillis, LogLatency logLatency) {
     this.scheduler = scheduler;
     this.monotonicMillis = monotonicMillis;
+    this.logLatency = logLatency;
   }
 
   boolean isFull() {
@@ -87,8 +94,10 @@ final class AttemptBatcher {
     int activeCount = countActiveAttempts(nowMillis);
     boolean isPreparing =
         lastBatch.awaitedCount > 0 && nowMillis - lastBatch.startMillis < BATCH_TIMEOUT_MILLIS;
-    if (activeCount < MIN_ACTIVE_COUNT || (!isPreparing && activeCount < MAX_ACTIVE_COUNT)) {
-      startBatch(Math.min(queue.size(), MAX_ACTIVE_COUNT - activeCount), nowMillis);
+    int maxActiveCount =
+        MAX_ACTIVE_COUNT * (1 + (int) (logLatency.getMillis() / LATENCY_STEP_MILLIS));
+    if (activeCount < MIN_ACTIVE_COUNT || (!isPreparing && activeCount < maxActiveCount)) {
+      startBatch(Math.min(queue.size(), maxActiveCount - activeCount), nowMillis);
     }
     if (!queue.isEmpty() && !isCheckScheduled) {
       isCheckScheduled = true;

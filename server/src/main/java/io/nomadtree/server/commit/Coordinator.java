@@ -91,7 +91,11 @@ public final class Coordinator {
 
     this.listeners = listeners;
     this.memory = memory;
-    batcher = new AttemptBatcher(leadership, leadership.getEnvironment()::getMonotonicMillis);
+    batcher =
+        new AttemptBatcher(
+            leadership,
+            leadership.getEnvironment()::getMonotonicMillis,
+            leadership.getLogLatency());
     finisher = new DecisionFinisher(leadership, router);
     // A stored verdict is not acknowledged before its participants have applied it.
     Messages.forEach(

@@ -37,6 +37,8 @@ public final class Leadership implements Scheduler {
    */
   private final SequencedMap<AttemptKey, Long> undecidedTimestamps = new LinkedHashMap<>();
 
+  private final LogLatency logLatency = new LogLatency();
+  private boolean isSamplingLatency;
   private long clock;
   private boolean isClosed;
   private CompletableFuture<Void> lastTimestampedAppend = CompletableFuture.completedFuture(null);
@@ -85,6 +87,10 @@ public final class Leadership implements Scheduler {
 
   public Environment getEnvironment() {
     return environment;
+  }
+
+  public LogLatency getLogLatency() {
+    return logLatency;
   }
 
   public ClusterTime getTime() {
@@ -158,7 +164,18 @@ public final class Leadership implements Scheduler {
   }
 
   public CompletableFuture<Void> append(ByteString serializedEntry) {
-    return log.append(term, serializedEntry);
+    CompletableFuture<Void> applied = log.append(term, serializedEntry);
+    if (!isSamplingLatency) {
+      isSamplingLatency = true;
+      long startMillis = environment.getMonotonicMillis();
+      var _ =
+          applied.thenRun(
+              () -> {
+                isSamplingLatency = false;
+                logLatency.addSample(environment.getMonotonicMillis() - startMillis);
+              });
+    }
+    return applied;
   }
 
   /** As {@link #append}, and the state after the entry also becomes that of a new shard. */

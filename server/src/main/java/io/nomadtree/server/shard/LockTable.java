@@ -32,6 +32,12 @@ final class LockTable {
   /** An undecided holder older than this is presumed to be waiting for a failed coordinator. */
   private static final long IN_DOUBT_MILLIS = 1000;
 
+  /** In log rounds: about five holders in turn, as when a popular product sells out. */
+  private static final int WAIT_ROUND_COUNT = 20;
+
+  /** In log rounds: a holder can itself be waiting on another shard. */
+  private static final int IN_DOUBT_ROUND_COUNT = 30;
+
   private static final int RELEASE_SLOT_COUNT = 64;
 
   private static final class Waiter {
@@ -88,7 +94,10 @@ final class LockTable {
     }
     if (!tryGrant(waiter, claimedKeys)) {
       waiters.add(waiter);
-      waiter.timer = leadership.schedule(() -> cancelWaiters(waiter::equals), timeoutMillis);
+      waiter.timer =
+          leadership.schedule(
+              () -> cancelWaiters(waiter::equals),
+              leadership.getLogLatency().scaleTimeout(timeoutMillis, WAIT_ROUND_COUNT));
     }
   }
 
@@ -208,7 +217,10 @@ final class LockTable {
 
   /** The next attempt of an upload arrives while the abort of its previous one is being logged. */
   private boolean isInDoubt(LockHolder holder) {
-    return !holder.isFinishing && holder.grantedMillis < getNowMillis() - IN_DOUBT_MILLIS;
+    return !holder.isFinishing
+        && holder.grantedMillis
+            < getNowMillis()
+                - leadership.getLogLatency().scaleTimeout(IN_DOUBT_MILLIS, IN_DOUBT_ROUND_COUNT);
   }
 
   /** Returns those of {@code requests} that must wait, and adds for whom to {@code blockers}. */

@@ -23,6 +23,9 @@ import java.util.concurrent.CompletableFuture;
 public final class Participant {
   private static final long RESOLVE_INTERVAL_MILLIS = 250;
 
+  /** In log rounds: twice the age of a usual attempt. */
+  private static final int RESOLVE_ROUND_COUNT = 8;
+
   private final Leadership leadership;
   private final ShardRouter router;
   private final LockTable lockTable;
@@ -184,7 +187,8 @@ public final class Participant {
   /** Asks the coordinators about attempts whose abort may have been lost. */
   private void resolveOldAttempts() {
     long oldBeforeMillis =
-        leadership.getEnvironment().getMonotonicMillis() - RESOLVE_INTERVAL_MILLIS;
+        leadership.getEnvironment().getMonotonicMillis()
+            - leadership.getLogLatency().scaleTimeout(RESOLVE_INTERVAL_MILLIS, RESOLVE_ROUND_COUNT);
     for (LockHolder holder : List.copyOf(lockTable.getHolders())) {
       if (holder.grantedMillis <= oldBeforeMillis
           && !holder.isFinishing

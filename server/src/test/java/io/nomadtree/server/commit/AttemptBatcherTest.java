@@ -8,6 +8,7 @@ import static io.nomadtree.server.commit.AttemptBatcher.MIN_ACTIVE_COUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nomadtree.server.proto.AttemptKey;
+import io.nomadtree.server.shard.LogLatency;
 import io.nomadtree.server.simulation.Simulation;
 import java.util.ArrayList;
 import java.util.List;
@@ -31,7 +32,9 @@ final class AttemptBatcherTest {
             process ->
                 batcher =
                     new AttemptBatcher(
-                        process.createScheduler("shard"), process::getMonotonicMillis))
+                        process.createScheduler("shard"),
+                        process::getMonotonicMillis,
+                        new LogLatency()))
         .start();
     simulation.runFor(1);
   }
