@@ -1,7 +1,9 @@
 package io.nomadtree.simulator.checker;
 
 import io.nomadtree.protocol.Claim;
+import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.TransactionId;
+import io.nomadtree.protocol.TransactionRecord;
 import io.nomadtree.protocol.Verdict;
 import io.nomadtree.protocol.VerdictStatus;
 import io.nomadtree.simulator.checker.Findings.Counter;
@@ -79,12 +81,27 @@ final class DeviceLoader {
       case EXPECTED_ERROR -> device.addExpectedError(event.getExpectedError());
       case VIEW -> history.addView(event.getView());
       case STORED_RETRY -> history.addStoredRetry(event.getStoredRetry());
+      case ERASURE -> event.getErasure().getRemovalsList().forEach(this::addRemoval);
       case SETTLED_EPOCH -> history.markRetriesSettled(event.getSettledEpoch());
       case EPOCH -> replicaEpoch = event.getEpoch().getEpoch();
       case KIND_NOT_SET ->
           throw new IllegalArgumentException(
               "an event of device " + device.getName() + " has an unknown kind");
     }
+  }
+
+  /** The server has sent it for this device's subject, at an unknown time. */
+  private void addRemoval(TransactionRecord removal) {
+    Transaction content = removal.getTransaction();
+    TransactionEntry entry =
+        history.addTransaction(
+            SentTransaction.newBuilder()
+                .setId(content.getId())
+                .setContent(content.toByteString())
+                .build());
+    entry.addSend(new TransactionEntry.Sender(device, recentGrants.getLast()), Long.MIN_VALUE);
+    entry.addUpload(new TransactionEntry.Upload(content.getEpoch(), false, null, List.of()));
+    entry.setVerdict(removal.getVerdict(), Long.MAX_VALUE - 1);
   }
 
   private void addUpload(UploadEvent upload, long timeNanos) {
@@ -187,7 +204,10 @@ final class DeviceLoader {
     lostWork.remove(entry);
     Verdict first = entry.hasVerdict() ? entry.getVerdict() : verdict;
     findings.addCount(Counter.REPEATED_VERDICTS, entry.hasVerdict() ? 1 : 0);
-    boolean isEqual = Verdicts.areEqual(first, verdict);
+    Erasures erasures = history.getErasures();
+    boolean isEqual =
+        Verdicts.areEqual(
+            erasures.normalizeVerdict(entry, first), erasures.normalizeVerdict(entry, verdict));
     if (!isEqual) {
       findings.report(
           Promise.EXACTLY_ONCE,

@@ -108,6 +108,11 @@ public final class DeviceRecorder {
     history.append(createEvent().setStoredRetry(retry));
   }
 
+  /** Records an erasure, once the cluster has rewritten its history. */
+  public void recordErasure(ErasureEvent erasure) {
+    history.append(createEvent().setErasure(erasure));
+  }
+
   /**
    * Declares that the server has had the time to retry all waiting work, after the last transaction
    * of {@code epoch}. Work that could still commit is then a violation.

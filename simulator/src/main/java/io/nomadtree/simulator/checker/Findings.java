@@ -28,6 +28,7 @@ final class Findings {
     RECOVERED_COMMITS("recoveredCommits"),
     SUCCESSOR_CONFLICTS("successorConflicts"),
     SERVER_RETRIES("serverRetries"),
+    REDACTED_TRANSACTIONS("redactedTransactions"),
     RESOLUTIONS("resolutions"),
     SYNCS("syncs"),
     REPLICAS("replicas"),
@@ -75,6 +76,11 @@ final class Findings {
   /** Notes a transaction without a verdict, which may have committed above {@code timestamp}. */
   void addUndecided(long timestamp) {
     undecidedCount++;
+    addUncertainty(timestamp);
+  }
+
+  /** Notes that the history does not determine the state above {@code timestamp}. */
+  void addUncertainty(long timestamp) {
     certainTimestamp = Math.min(certainTimestamp, timestamp);
   }
 

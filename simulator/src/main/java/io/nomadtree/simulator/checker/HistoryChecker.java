@@ -22,6 +22,7 @@ public final class HistoryChecker {
   private final Map<String, List<List<HistoryEvent>>> eventsByDevice = new TreeMap<>();
 
   private final Epochs epochs = new Epochs();
+  private final Erasures erasures = new Erasures();
 
   private HistoryChecker() {}
 
@@ -52,6 +53,7 @@ public final class HistoryChecker {
     Map<String, List<HistoryEvent>> lists = new HashMap<>();
     return event -> {
       epochs.addEvent(event);
+      erasures.addEvent(event);
       if (event.hasCredentials()) {
         // The device can have run in another recorder since its last event in this one.
         lists.remove(event.getDevice());
@@ -88,7 +90,7 @@ public final class HistoryChecker {
   }
 
   private HistoryIndex loadEpoch(int epoch, Findings findings) {
-    HistoryIndex history = new HistoryIndex(epochs, epoch);
+    HistoryIndex history = new HistoryIndex(epochs, epoch, erasures);
     boolean isLast = epoch == epochs.listEpochs().getLast();
     eventsByDevice.forEach(
         (deviceName, lists) -> {
@@ -101,6 +103,7 @@ public final class HistoryChecker {
           }
         });
     history.addServerRetries();
+    history.redactLateWork(findings);
     return history;
   }
 }

@@ -40,6 +40,7 @@ final class HistoryIndex {
   private boolean areRetriesSettled;
   private final Epochs epochs;
   private final int epoch;
+  private final Erasures erasures;
 
   /** This epoch and its ancestors, each with the last timestamp that this one inherits. */
   private final Map<Integer, Long> epochLimits;
@@ -47,11 +48,28 @@ final class HistoryIndex {
   /** By the ID of their first attempt. Null until the replay meets a retry. */
   private @Nullable Map<TransactionId, List<TransactionEntry>> attempts;
 
-  HistoryIndex(Epochs epochs, int epoch) {
+  HistoryIndex(Epochs epochs, int epoch, Erasures erasures) {
+    this.erasures = erasures;
     this.epochs = epochs;
     this.epoch = epoch;
 
     epochLimits = epochs.getAncestorLimits(epoch);
+  }
+
+  Erasures getErasures() {
+    return erasures;
+  }
+
+  /** Call it after all devices are loaded. A view says nothing about a redacted transaction. */
+  void redactLateWork(Findings findings) {
+    for (List<TransactionEntry> sameId : transactions.values()) {
+      for (TransactionEntry entry : sameId) {
+        if (erasures.redactLateWork(entry, findings)) {
+          views.remove(entry.getId());
+          findings.addCount(Findings.Counter.REDACTED_TRANSACTIONS, 1);
+        }
+      }
+    }
   }
 
   Epochs getEpochs() {
@@ -143,7 +161,7 @@ final class HistoryIndex {
     List<TransactionEntry> entries =
         transactions.computeIfAbsent(sent.getId(), _ -> new ArrayList<>(1));
     for (TransactionEntry entry : entries) {
-      if (entry.hasContent(sent.getContent())) {
+      if (entry.hasContent(sent.getContent()) || erasures.isRedactedCopy(entry, sent)) {
         return entry;
       }
     }

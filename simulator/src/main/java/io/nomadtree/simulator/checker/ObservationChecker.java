@@ -20,7 +20,11 @@ import java.util.function.Predicate;
  * @param lastCommitTimestamp a snapshot at or above it is final
  */
 record ObservationChecker(
-    ModelTree tree, FreshnessChecker freshness, Findings findings, long lastCommitTimestamp) {
+    ModelTree tree,
+    Erasures erasures,
+    FreshnessChecker freshness,
+    Findings findings,
+    long lastCommitTimestamp) {
 
   void checkObservation(Observation observation) {
     switch (observation) {
@@ -107,6 +111,7 @@ record ObservationChecker(
     }
     if (checkContent(read, selection, event.getDigest(), event.getNodesList())
         && event.getNodesCount() > 0
+        && !erasures.hasErasureAbove(read.timestamp())
         && !listIds(event.getNodesList()).equals(listIds(selection.listNodes()))) {
       report(read, Promise.SERIALIZABLE, "the nodes are not in pre-order by name and ID");
     }
@@ -121,7 +126,12 @@ record ObservationChecker(
       findings.addCount(Counter.FINAL_SNAPSHOTS, 1);
     }
     long expectedDigest = selection.computeDigest();
-    if (digest == expectedDigest) {
+    if (erasures.hasErasureAbove(observation.timestamp())) {
+      if (isEqualUpToErasures(observation, selection.listNodes(), digest, nodes)) {
+        checkErasedValues(observation, selection.listNodes(), digest, nodes);
+        return true;
+      }
+    } else if (digest == expectedDigest) {
       return true;
     }
     NodeDifference difference =
@@ -135,6 +145,33 @@ record ObservationChecker(
     Promise finalPromise = difference.isLostWrite() ? Promise.DURABLE_ORDER : Promise.EXACTLY_ONCE;
     report(observation, isFinal ? finalPromise : Promise.SERIALIZABLE, difference.description());
     return false;
+  }
+
+  /** While the history is rewritten, each node can still have its erased values. */
+  private boolean isEqualUpToErasures(
+      Observation observation, List<Node> expected, long digest, List<Node> nodes) {
+    long timestamp = observation.timestamp();
+    if (!nodes.isEmpty()) {
+      return hashRedacted(nodes, timestamp, Long.MAX_VALUE)
+          == hashRedacted(expected, timestamp, Long.MAX_VALUE);
+    }
+    return digest == ReplicaDigest.hashNodes(expected)
+        || digest == hashRedacted(expected, timestamp, Long.MAX_VALUE);
+  }
+
+  private void checkErasedValues(
+      Observation observation, List<Node> expected, long digest, List<Node> nodes) {
+    if (observation instanceof Observation.Read read) {
+      List<Node> received = nodes.isEmpty() ? expected : nodes;
+      if (digest == ReplicaDigest.hashNodes(received)
+          && digest != hashRedacted(received, read.timestamp(), read.event().getStartTimeNanos())) {
+        report(read, Promise.SERIALIZABLE, "it has an erased value");
+      }
+    }
+  }
+
+  private long hashRedacted(List<Node> nodes, long timestamp, long timeNanos) {
+    return ReplicaDigest.hashNodes(erasures.redactNodes(nodes, timestamp, timeNanos));
   }
 
   private void checkDownload(Observation.Download download) {

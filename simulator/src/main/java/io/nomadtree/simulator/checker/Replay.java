@@ -49,7 +49,11 @@ final class Replay {
     FreshnessChecker freshness = new FreshnessChecker(commits, findings);
     ObservationChecker observationChecker =
         new ObservationChecker(
-            tree, freshness, findings, commits.isEmpty() ? 0 : commits.getLast().getTimestamp());
+            tree,
+            history.getErasures(),
+            freshness,
+            findings,
+            commits.isEmpty() ? 0 : commits.getLast().getTimestamp());
     Deque<Observation> observations =
         history.getObservations().stream()
             .sorted(Comparator.comparingLong(Observation::timestamp))

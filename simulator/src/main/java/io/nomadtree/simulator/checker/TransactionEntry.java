@@ -82,6 +82,10 @@ final class TransactionEntry {
     return content.equals(otherContent);
   }
 
+  void replaceContent(ByteString newContent) {
+    content = newContent;
+  }
+
   Transaction decodeContent() {
     try {
       return Transaction.parseFrom(content);

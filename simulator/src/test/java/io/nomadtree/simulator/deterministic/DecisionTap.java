@@ -24,10 +24,11 @@ final class DecisionTap {
       ByteString.copyFrom(ShardKeys.TransactionIndex.ALL.getPrefix(""));
 
   private final Map<TransactionId, TransactionRecord> retries = new LinkedHashMap<>();
+  private final Map<TransactionId, TransactionRecord> removals = new LinkedHashMap<>();
   private boolean isEnabled;
   private boolean hasWaitingWork;
 
-  /** Only a restored cluster retries work, so the others are spared the decoding. */
+  /** Only a restore or an erasure makes the server send work, so other runs skip the decoding. */
   void enable() {
     isEnabled = true;
   }
@@ -52,6 +53,11 @@ final class DecisionTap {
     return List.copyOf(retries.values());
   }
 
+  /** Returns the commits with which erasures have removed values from the current tree. */
+  List<TransactionRecord> listRemovals() {
+    return List.copyOf(removals.values());
+  }
+
   /** Returns whether any transaction has ever got {@code BASE_LOST}. */
   boolean hasWaitingWork() {
     return hasWaitingWork;
@@ -60,13 +66,15 @@ final class DecisionTap {
   private void addTransaction(StoredTransaction stored) {
     hasWaitingWork |= stored.getVerdict().getError().getCode() == ErrorCode.BASE_LOST;
     Transaction transaction = Messages.parse(Transaction.parser(), stored.getTransaction());
+    TransactionRecord record =
+        TransactionRecord.newBuilder()
+            .setTransaction(transaction)
+            .setVerdict(stored.getVerdict())
+            .build();
     if (transaction.hasFirstAttempt()) {
-      retries.putIfAbsent(
-          transaction.getId(),
-          TransactionRecord.newBuilder()
-              .setTransaction(transaction)
-              .setVerdict(stored.getVerdict())
-              .build());
+      retries.putIfAbsent(transaction.getId(), record);
+    } else if (transaction.getMetadata().getLabel().equals("erasure")) {
+      removals.putIfAbsent(transaction.getId(), record);
     }
   }
 }

@@ -48,6 +48,12 @@ record ErasureOperator(Simulation simulation, SimulatedCluster cluster) {
     return callRoot(ErasureRequest.newBuilder().setReadReport(erasure.getId())).getReport();
   }
 
+  List<StoredErasure> listErasures() {
+    return callRoot(ErasureRequest.newBuilder().setListAfter(0)).getListList().stream()
+        .map(ErasureReport::getErasure)
+        .toList();
+  }
+
   ErasureDocument readDocument(StoredErasure erasure) {
     return callRoot(ErasureRequest.newBuilder().setReadDocument(erasure.getId())).getDocument();
   }

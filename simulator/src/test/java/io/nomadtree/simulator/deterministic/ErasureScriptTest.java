@@ -18,6 +18,7 @@ import io.nomadtree.server.proto.ClusterChange;
 import io.nomadtree.server.proto.ErasureProgress;
 import io.nomadtree.server.proto.StoredErasure;
 import io.nomadtree.server.simulation.SimulatedNode;
+import io.nomadtree.simulator.checker.CheckResult;
 import io.nomadtree.simulator.checker.HistoryEvent;
 import java.time.Duration;
 import java.util.List;
@@ -25,12 +26,28 @@ import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Erasures on a running cluster. Each script searches all disks, the archive and the devices. */
 class ErasureScriptTest extends ErasureTestBase {
+  @BeforeEach
+  void collectRemovals() {
+    cluster.getCoverage().getDecisions().enable();
+  }
+
+  @AfterEach
+  void checkHistory() {
+    for (StoredErasure erasure : operator.listErasures()) {
+      fleet.recordErasure(operator.readDocument(erasure));
+    }
+    CheckResult result = fleet.finish();
+    assertThat(result.isPassed()).as(result.formatSummary()).isTrue();
+  }
+
   @Test
   void removesEveryVersionOfAFieldAndKeepsTheVerdicts() {
     TransactionId refused =

@@ -8,14 +8,18 @@ import io.nomadtree.protocol.ReadRequest;
 import io.nomadtree.protocol.SyncEnd;
 import io.nomadtree.protocol.TransactionRecord;
 import io.nomadtree.server.auth.Principal;
+import io.nomadtree.server.proto.ErasureDocument;
+import io.nomadtree.server.redaction.Redaction;
 import io.nomadtree.server.simulation.Simulation;
 import io.nomadtree.simulator.checker.CheckResult;
 import io.nomadtree.simulator.checker.DeviceRecorder;
+import io.nomadtree.simulator.checker.ErasureEvent;
 import io.nomadtree.simulator.checker.HistoryChecker;
 import io.nomadtree.simulator.checker.HistoryEvent;
 import io.nomadtree.simulator.checker.InMemoryHistory;
 import io.nomadtree.simulator.checker.ReadRecorder;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -138,9 +142,27 @@ final class SimulatedFleet {
     }
   }
 
+  /** Call it once the history is rewritten. The cluster's {@link DecisionTap} must be enabled. */
+  void recordErasure(ErasureDocument document) {
+    Redaction redaction = new Redaction(document);
+    String id = HexFormat.of().toHexDigits(document.getErasure().getId());
+    ErasureEvent.Builder event =
+        ErasureEvent.newBuilder()
+            .setTimestamp(document.getErasure().getTimestamp())
+            .setThrough(redaction.getThrough())
+            .addAllFields(document.getErasure().getFieldsList());
+    redaction.listNodes().forEach(node -> event.addNodes(node.toBytes()));
+    cluster.getCoverage().getDecisions().listRemovals().stream()
+        .filter(removal -> removal.getTransaction().getMetadata().getBusinessKey().equals(id))
+        .forEach(event::addRemovals);
+    history
+        .openDevice("erasure-" + id, SimulatedDevice.toCredentials(SimulatedCluster.OPERATOR))
+        .recordErasure(event.build());
+  }
+
   private void recordStoredRetries() {
     List<TransactionRecord> retries = cluster.getCoverage().getDecisions().listRetries();
-    for (; recordedRetryCount < retries.size(); recordedRetryCount++) {
+    for (; operator != null && recordedRetryCount < retries.size(); recordedRetryCount++) {
       operator.recordStoredRetry(retries.get(recordedRetryCount));
     }
   }

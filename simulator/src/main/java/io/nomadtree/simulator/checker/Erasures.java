@@ -1,0 +1,103 @@
+package io.nomadtree.simulator.checker;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.nomadtree.protocol.Node;
+import io.nomadtree.protocol.Operation;
+import io.nomadtree.protocol.Transaction;
+import io.nomadtree.protocol.Verdict;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+
+/** The erasures of a history. Not thread-safe. */
+final class Erasures {
+  private final List<ModelErasure> erasures = new ArrayList<>();
+
+  void addEvent(HistoryEvent event) {
+    if (event.hasErasure()) {
+      erasures.add(ModelErasure.of(event));
+    }
+  }
+
+  /**
+   * Gives {@code entry} the content that the server had to judge, and returns whether that differs
+   * from what was sent. Call it once all verdicts are loaded.
+   */
+  boolean redactLateWork(TransactionEntry entry, Findings findings) {
+    boolean isRedacted = false;
+    for (ModelErasure erasure : erasures) {
+      Transaction sent = entry.decodeContent();
+      Transaction redacted = erasure.redactTransaction(sent);
+      ErasureEvent event = erasure.event();
+      if (entry.getTimestamp() <= event.getTimestamp() || redacted.equals(sent)) {
+        continue;
+      }
+      if (entry.getTimestamp() <= event.getThrough()) {
+        // Its shard may not have known the erasure yet, and what it wrote is erased at any time.
+        findings.addUncertainty(event.getTimestamp());
+      } else if (sent.getBase() < event.getTimestamp()) {
+        entry.replaceContent(redacted.toByteString());
+        isRedacted = true;
+      }
+    }
+    return isRedacted;
+  }
+
+  /** Returns whether {@code sent} differs from the content of {@code entry} only by erasures. */
+  boolean isRedactedCopy(TransactionEntry entry, SentTransaction sent) {
+    if (erasures.isEmpty()) {
+      return false;
+    }
+    try {
+      Transaction original = entry.decodeContent();
+      Transaction copy = Transaction.parseFrom(sent.getContent());
+      return (original.getMetadata().getIsRedacted() || copy.getMetadata().getIsRedacted())
+          && normalizeContent(original).equals(normalizeContent(copy));
+    } catch (InvalidProtocolBufferException _) {
+      return false;
+    }
+  }
+
+  /** Returns {@code verdict} without what an erasure can have removed from some of its copies. */
+  Verdict normalizeVerdict(TransactionEntry entry, Verdict verdict) {
+    if (erasures.stream().noneMatch(erasure -> erasure.isNamedBy(entry.decodeContent()))) {
+      return verdict;
+    }
+    Verdict.Builder result = verdict.toBuilder().clearFoundValue();
+    if (verdict.hasError()) {
+      result.getErrorBuilder().clearMessage();
+    }
+    return result.build();
+  }
+
+  /** Returns whether it is a redacted guard, whose cause the rewritten history no longer shows. */
+  boolean isErasedGuard(Operation operation, long base) {
+    return hasErasureAbove(base)
+        && operation.getExpect().getEquals().equals(ModelErasure.FALSE_EXPECTATION);
+  }
+
+  boolean hasErasureAbove(long timestamp) {
+    return erasures.stream().anyMatch(erasure -> erasure.event().getTimestamp() > timestamp);
+  }
+
+  /**
+   * Returns {@code nodes}, which are at {@code timestamp}, as the erasures that were rewritten by
+   * {@code timeNanos} leave them.
+   */
+  List<Node> redactNodes(List<Node> nodes, long timestamp, long timeNanos) {
+    Predicate<ModelErasure> applies =
+        erasure ->
+            erasure.event().getTimestamp() > timestamp && erasure.rewrittenTimeNanos() < timeNanos;
+    List<Node> result = new ArrayList<>(nodes);
+    erasures.stream().filter(applies).forEach(erasure -> result.replaceAll(erasure::redactNode));
+    return result;
+  }
+
+  private Transaction normalizeContent(Transaction transaction) {
+    Transaction result = transaction.toBuilder().clearMetadata().build();
+    for (ModelErasure erasure : erasures) {
+      result = erasure.redactTransaction(result);
+    }
+    return result;
+  }
+}
