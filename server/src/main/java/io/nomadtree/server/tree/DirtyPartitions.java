@@ -28,8 +28,13 @@ public final class DirtyPartitions {
     boolean hasMarker;
   }
 
-  /** {@code evicted} spares the compactor a load. */
-  record Task(long placementKey, @Nullable Partition evicted) {}
+  /**
+   * A partition to compact.
+   *
+   * @param evicted spares the compactor a load
+   * @param continuesPruning whether a step of pruning has left work
+   */
+  record Task(long placementKey, @Nullable Partition evicted, boolean continuesPruning) {}
 
   /** Roughly in the order of their timestamps. */
   private final SequencedMap<Long, State> statesByKey = new LinkedHashMap<>();
@@ -79,7 +84,7 @@ public final class DirtyPartitions {
     }
     Task task =
         dueTasks.isEmpty()
-            ? new Task(statesByKey.firstEntry().getKey(), null)
+            ? new Task(statesByKey.firstEntry().getKey(), null, false)
             : dueTasks.pollFirstEntry().getValue();
     State state = statesByKey.get(task.placementKey);
     if (state != null) {
@@ -90,7 +95,7 @@ public final class DirtyPartitions {
         task.evicted != null
             && state != null
             && state.lastBatchNumber <= task.evicted.getLastBatchNumber();
-    return isEvictedCurrent ? task : new Task(task.placementKey, null);
+    return isEvictedCurrent ? task : new Task(task.placementKey, null, task.continuesPruning);
   }
 
   synchronized boolean contains(long placementKey) {
@@ -150,22 +155,23 @@ public final class DirtyPartitions {
   }
 
   synchronized void markDue(long placementKey) {
-    addTask(new Task(placementKey, null));
+    addTask(new Task(placementKey, null, false));
   }
 
   /** Asks for the head of {@code partition} to be stored, if it is dirty. */
   synchronized void recordEviction(Partition partition) {
     if (dueTasks.size() < MAX_EVICTED_COUNT && contains(partition.getPlacementKey())) {
-      addTask(new Task(partition.getPlacementKey(), partition));
+      addTask(new Task(partition.getPlacementKey(), partition, false));
     }
   }
 
-  private void addTask(Task task) {
+  synchronized void addTask(Task task) {
     if (listener != null) {
       if (dueTasks.isEmpty()) {
         notifyListener();
       }
-      dueTasks.put(task.placementKey, task);
+      dueTasks.merge(
+          task.placementKey, task, (first, second) -> first.continuesPruning ? first : second);
     }
   }
 

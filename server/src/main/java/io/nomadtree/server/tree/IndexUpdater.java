@@ -81,10 +81,12 @@ final class IndexUpdater {
       pruner.prune(this::openIndex, from, through);
       head.setPrunedThrough(through).setNeedsSweep(head.getNeedsSweep() || pruner.hasEnding());
       update.setChangesIndex(true);
-      if (through == end) {
-        mergeSegments(selectPruningStart(endIndex), endIndex);
+      if (through == end && through >= head.getLastPrunableWrite()) {
+        mergeSegments(selectStart(endIndex, limits.getMaxSegmentBytes()), endIndex);
       } else if (!isIndexed) {
         mergeSegments(selectMergeStart(), endIndex);
+      } else if (through == end && endIndex > 0) {
+        mergeSegments(selectNeighborStart(endIndex), endIndex);
       }
     }
   }
@@ -184,7 +186,7 @@ final class IndexUpdater {
     int selected = segments.size();
     for (int index = segments.size() - 1; index >= 0; index--) {
       long segmentBytes = getSegmentBytes(index);
-      boolean isSmall = byteCount + segmentBytes <= limits.tailBytes();
+      boolean isSmall = byteCount + segmentBytes <= 2L * limits.getPageBytes();
       if (byteCount + segmentBytes > limits.getMaxSegmentBytes()
           || (!isSmall && 2 * segmentBytes > 3 * byteCount)) {
         break;
@@ -197,13 +199,20 @@ final class IndexUpdater {
     return selected;
   }
 
-  /** The earlier segments have versions that the pruned writes have replaced. */
-  private int selectPruningStart(int endIndex) {
+  /** Pruning shrinks segments, so the one before {@code endIndex} absorbs smaller predecessors. */
+  private int selectNeighborStart(int endIndex) {
+    return selectStart(
+        endIndex, Math.min(limits.getMaxSegmentBytes(), 2 * getSegmentBytes(endIndex - 1)));
+  }
+
+  /**
+   * Returns the first segment of a merge of up to {@code maxBytes}. Each segment that it omits can
+   * keep one replaced version of a field.
+   */
+  private int selectStart(int endIndex, long maxBytes) {
     long byteCount = foldedEntries.getByteCount();
     int index = endIndex;
-    while (index > 0
-        && (byteCount == 0
-            || byteCount + getSegmentBytes(index - 1) <= limits.getMaxSegmentBytes())) {
+    while (index > 0 && (byteCount == 0 || byteCount + getSegmentBytes(index - 1) <= maxBytes)) {
       byteCount += getSegmentBytes(--index);
     }
     return index;

@@ -38,7 +38,7 @@ public final class PartitionCompactor {
   private final long baseBatchNumber;
   private final ShardWrites.Builder writes = ShardWrites.newBuilder();
   private final Set<Long> visitedKeys = new HashSet<>();
-  private final List<Long> unfinishedKeys = new ArrayList<>();
+  private final List<DirtyPartitions.Task> unfinishedTasks = new ArrayList<>();
   private long byteCount;
 
   /** See {@link TreeStore#createCompactor}. */
@@ -63,9 +63,9 @@ public final class PartitionCompactor {
     for (DirtyPartitions.Task task;
         !isFull() && (task = cache.dirtyPartitions.takeTask(timestamp, now)) != null; ) {
       if (visitedKeys.contains(task.placementKey())) {
-        unfinishedKeys.add(task.placementKey());
+        unfinishedTasks.add(task);
       } else {
-        compactPartition(task.placementKey(), task.evicted());
+        compactPartition(task.placementKey(), task.evicted(), task.continuesPruning());
       }
     }
     return isFull();
@@ -87,7 +87,7 @@ public final class PartitionCompactor {
         }
         PartitionHead head = cursor.parseValue(PartitionHead.parser());
         if (isPruningDue(head) || isSweepDue(head)) {
-          compactPartition(placementKey, null);
+          compactPartition(placementKey, null, true);
         }
       }
     }
@@ -96,7 +96,7 @@ public final class PartitionCompactor {
 
   /** Returns the entry's writes. The partitions that need another step become due. */
   public ShardWrites finish() {
-    unfinishedKeys.forEach(cache.dirtyPartitions::markDue);
+    unfinishedTasks.forEach(cache.dirtyPartitions::addTask);
     return writes.build();
   }
 
@@ -118,7 +118,7 @@ public final class PartitionCompactor {
             && through - head.getSweepHorizon() >= (head.getLastPrunableWrite() - through) / 2);
   }
 
-  private void compactPartition(long placementKey, @Nullable Partition evicted) {
+  private void compactPartition(long placementKey, @Nullable Partition evicted, boolean isPruning) {
     if (!visitedKeys.add(placementKey) || !isOwned.test(placementKey)) {
       return;
     }
@@ -132,16 +132,20 @@ public final class PartitionCompactor {
             .setHeadBatchNumber(snapshot.batchNumber());
     // No earlier update of the partition was computed after this batch.
     IndexUpdater updater = new IndexUpdater(cache, head, update, baseBatchNumber);
-    if (isPruningDue(head) && !isFoldDue(head, URGENT_TAIL_FACTOR)) {
+    // A partition that is still written waits for a pass, whose rate is limited.
+    boolean mayPrune = isPruning || head.getLastPrunableWrite() <= horizon;
+    if (mayPrune && isPruningDue(head) && !isFoldDue(head, URGENT_TAIL_FACTOR)) {
       updater.prune(Math.min(horizon, finalThrough));
     } else if (isFoldDue(head, 1)) {
       updater.fold(finalThrough);
-    } else if (isSweepDue(head) && head.hasSummary()) {
+    } else if (mayPrune && isSweepDue(head) && head.hasSummary()) {
       updater.sweep();
     }
     if (update.getChangesIndex()
-        && (!head.hasSummary() || isFoldDue(head, 1) || isPruningDue(head) || isSweepDue(head))) {
-      unfinishedKeys.add(placementKey);
+        && (!head.hasSummary()
+            || isFoldDue(head, 1)
+            || (mayPrune && (isPruningDue(head) || isSweepDue(head))))) {
+      unfinishedTasks.add(new DirtyPartitions.Task(placementKey, null, mayPrune));
     }
     if (update.getChangesIndex()
         || (head.hasSummary() && cache.dirtyPartitions.contains(placementKey))) {
@@ -166,10 +170,11 @@ public final class PartitionCompactor {
     Partition.Snapshot snapshot =
         known == null ? null : known.createSnapshot(finalThrough, horizon);
     if (snapshot == null) {
+      boolean isDirty = cache.dirtyPartitions.contains(placementKey);
       PartitionHead stored = PartitionLoader.readHead(cache.store, placementKey);
-      if (stored.getHasLongTail()) {
-        // A load would read all of it again for each fold.
-        return new Partition.Snapshot(stored.toBuilder(), 0);
+      // A load would displace other partitions, or read a long tail again for each fold.
+      if (stored.getHasLongTail() || (!isDirty && stored.hasSummary())) {
+        return new Partition.Snapshot(stored.toBuilder(), baseBatchNumber);
       }
     }
     while (snapshot == null) {
