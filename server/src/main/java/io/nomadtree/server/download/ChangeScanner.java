@@ -90,19 +90,39 @@ final class ChangeScanner {
         && cache.recordDemand(task, firstChange, page.writes().getLast().getTimestamp())) {
       addLogTask(ScanTask.Kind.LOG, firstChange - 1, new ChangeLog.Position(firstChange, 0));
     } else {
-      addWrites(page, firstChange - 1, hasHeaderOfInsertedNode(page), true);
+      addWholeRange(page, firstChange - 1);
     }
   }
 
-  private static boolean hasHeaderOfInsertedNode(ChangeLog.Page page) {
+  /** {@code page} has all records above {@code since}. */
+  private void addWholeRange(ChangeLog.Page page, long since) {
+    boolean hasHeaderOfInsertedNode = false;
+    boolean onlyCreates = true;
     for (EncodedWrite write : page.writes()) {
       for (HeaderWrite header : write.parseHeaders()) {
-        if (!NodeId.of(header.getNode()).isEnsured()) {
-          return true;
-        }
+        NodeId node = NodeId.of(header.getNode());
+        hasHeaderOfInsertedNode |= !node.isEnsured();
+        onlyCreates = onlyCreates && node.isEnsured() && isOnlyHeader(node, since);
       }
     }
-    return false;
+    // A commit writes only to live nodes, and here none has ended or is below another top.
+    boolean keepsAll =
+        onlyCreates && task.scope().carriesWholeSubtree() && reader.isOnlyTop(task.node());
+    KeptNodes kept = createKeptNodes(since);
+    addWrites(
+        page, since, keepsAll ? kept.keepWholePartition() : kept, hasHeaderOfInsertedNode, true);
+  }
+
+  /** Returns whether the node was created above {@code since}, and has no other header. */
+  private boolean isOnlyHeader(NodeId node, long since) {
+    List<Header> headers = reader.getHistory(node).headers();
+    return headers.size() == 1
+        && !headers.getFirst().isTombstone()
+        && headers.getFirst().writer().timestamp() > since;
+  }
+
+  private KeptNodes createKeptNodes(long since) {
+    return new KeptNodes(reader, task.node(), task.scope(), since, to);
   }
 
   private void addSummaryTasks(long firstChange, @Nullable NetChanges partitionSummary) {
@@ -146,8 +166,7 @@ final class ChangeScanner {
     if (summary == null || task.carriesWholePartition(reader)) {
       return summary;
     }
-    KeptNodes kept = new KeptNodes(reader, task.node(), task.scope(), since, to);
-    return summary.select(reader, task.node(), kept::getScope, since, to);
+    return summary.select(reader, task.node(), createKeptNodes(since)::getScope, since, to);
   }
 
   void addLogTask(ScanTask.Kind kind, long since, ChangeLog.@Nullable Position position) {
@@ -165,9 +184,11 @@ final class ChangeScanner {
   void readLog() {
     long since = task.getChangePosition().getSince();
     ChangeLog.Page page = readPage(getStart(), to, output.getMaxBytes(), _ -> false);
-    boolean isWholeRange =
-        getStart().equals(new ChangeLog.Position(since + 1, 0)) && page.next() == null;
-    addWrites(page, since, !isWholeRange || hasHeaderOfInsertedNode(page), true);
+    if (getStart().equals(new ChangeLog.Position(since + 1, 0)) && page.next() == null) {
+      addWholeRange(page, since);
+    } else {
+      addWrites(page, since, createKeptNodes(since), true, true);
+    }
     addLogTask(task.kind(), since, page.next());
   }
 
@@ -179,7 +200,12 @@ final class ChangeScanner {
         summary != null && summary.isSelection()
             ? readSelectedRecords(summary)
             : readPage(skipFieldRecords(getStart(), summary), to, output.getMaxBytes(), _ -> false);
-    addWrites(page, since, summary == null || summary.hasHeaderChanges(since, to), false);
+    addWrites(
+        page,
+        since,
+        createKeptNodes(since),
+        summary == null || summary.hasHeaderChanges(since, to),
+        false);
     addLogTask(task.kind(), since, page.next());
   }
 
@@ -211,7 +237,7 @@ final class ChangeScanner {
       return;
     }
     ChangeLog.Page page = readPage(start, to, output.getMaxBytes(), ChangeScanner::isPageBoundary);
-    addWrites(page, since, false, false);
+    addWrites(page, since, createKeptNodes(since), false, false);
     addLogTask(task.kind(), 0, page.next());
     if (page.next() != null) {
       output.setLowestWatermark(page.next().timestamp());
@@ -243,8 +269,11 @@ final class ChangeScanner {
   }
 
   private void addWrites(
-      ChangeLog.Page page, long since, boolean mayHaveMovedInserts, boolean includesFields) {
-    KeptNodes kept = new KeptNodes(reader, task.node(), task.scope(), since, to);
+      ChangeLog.Page page,
+      long since,
+      KeptNodes kept,
+      boolean mayHaveMovedInserts,
+      boolean includesFields) {
     Map<Cell, EncodedFieldWrite> lastFieldWrites = new LinkedHashMap<>();
     for (EncodedWrite write : page.writes()) {
       output.addWork(StepOutput.OVERHEAD_BYTES);

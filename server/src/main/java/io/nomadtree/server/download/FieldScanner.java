@@ -3,8 +3,9 @@ package io.nomadtree.server.download;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Scope;
 import io.nomadtree.server.proto.ChangePosition;
-import io.nomadtree.server.proto.StoredFieldVersion;
 import io.nomadtree.server.tree.Cell;
+import io.nomadtree.server.tree.EncodedVersion;
+import io.nomadtree.server.tree.FieldVersion;
 import io.nomadtree.server.tree.NetChanges;
 import io.nomadtree.server.tree.TreeReader;
 import java.util.List;
@@ -35,6 +36,9 @@ final class FieldScanner {
     since = position.getSince();
     kept = new KeptNodes(reader, task.node(), task.scope(), since, to);
     hasHeaderChanges = summary.hasHeaderChanges(since, to);
+    if (!hasHeaderChanges && task.scope().carriesWholeSubtree() && reader.isOnlyTop(task.node())) {
+      kept.keepWholePartition();
+    }
   }
 
   /** Adds the page to {@code output}, and returns its last cell, or null if no page follows. */
@@ -109,11 +113,16 @@ final class FieldScanner {
       }
       return;
     }
-    for (StoredFieldVersion version : reader.readFieldVersions(change.cell(), to, 1)) {
-      if (isNeeded.test(version.getWriter().getTimestamp()) && kept.carriesFields(node)) {
-        NetChanges.writeUpdate(
-            output.getChanges(), change.cell(), version.getValue().toByteString());
-      }
-    }
+    reader.forEachVersion(
+        change.cell(),
+        to,
+        1,
+        0,
+        bytes -> {
+          if (isNeeded.test(FieldVersion.readTimestamp(bytes)) && kept.carriesFields(node)) {
+            NetChanges.writeUpdate(
+                output.getChanges(), change.cell(), new EncodedVersion(bytes).getValue());
+          }
+        });
   }
 }

@@ -30,6 +30,7 @@ final class KeptNodes {
   private final long to;
   private final Map<NodeId, Optional<Scope>> scopes = new HashMap<>();
   private final Set<NodeId> wholeBlocks = new HashSet<>();
+  private boolean keepsWholePartition;
 
   KeptNodes(TreeReader reader, NodeId top, Scope topScope, long from, long to) {
     this.reader = reader;
@@ -44,11 +45,22 @@ final class KeptNodes {
    * for the writes to their fields and children.
    */
   void addWholeBlock(NodeId firstId) {
-    wholeBlocks.add(firstId);
+    if (!keepsWholePartition) {
+      wholeBlocks.add(firstId);
+    }
+  }
+
+  /** Records that each node of the partition that the caller asks for is kept with its subtree. */
+  KeptNodes keepWholePartition() {
+    keepsWholePartition = true;
+    return this;
   }
 
   /** Returns the scope of a kept node, or null. */
   @Nullable Scope getScope(NodeId node) {
+    if (keepsWholePartition) {
+      return node.placementKey() == top.placementKey() ? Scope.ALL : null;
+    }
     if (!wholeBlocks.isEmpty() && wholeBlocks.contains(TreeKeys.getFirstIdOfBlock(node))) {
       return Scope.ALL;
     }

@@ -8,13 +8,13 @@ import io.nomadtree.server.proto.StoredWriter;
 import io.nomadtree.server.storage.KeyBuilder;
 
 /** The position and the value of a serialized {@link StoredFieldVersion}. Immutable. */
-final class EncodedVersion {
+public final class EncodedVersion {
   private long timestamp;
   private int operationIndex;
   private int partIndex;
   private ByteString value = ByteString.EMPTY;
 
-  EncodedVersion(ByteString serialized) {
+  public EncodedVersion(ByteString serialized) {
     for (WireReader input = WireReader.of(serialized); input.nextField(); ) {
       switch (input.getNumber()) {
         case StoredFieldVersion.WRITER_FIELD_NUMBER -> readWriter(input.openMessage());
@@ -41,7 +41,7 @@ final class EncodedVersion {
   }
 
   /** Returns a serialized {@link Value}. */
-  ByteString getValue() {
+  public ByteString getValue() {
     return value;
   }
 

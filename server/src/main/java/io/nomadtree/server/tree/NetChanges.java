@@ -314,7 +314,10 @@ public final class NetChanges {
       if (index >= 0 && fields.get(index).timestamp >= timestamp) {
         continue;
       }
-      Header header = Objects.requireNonNull(reader.getHistory(cell.node()).getAt(timestamp));
+      Header header =
+          index >= 0 && headerTimestamps.higher(fields.get(index).timestamp) == null
+              ? fields.get(index).header
+              : Objects.requireNonNull(reader.getHistory(cell.node()).getAt(timestamp));
       scratch.truncate(0);
       writeUpdate(
           scratch,
