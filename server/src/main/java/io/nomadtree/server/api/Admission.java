@@ -42,11 +42,8 @@ final class Admission {
   /** An operation takes about as long as this many bytes of a request or reply. */
   private static final long COST_BYTES_PER_OPERATION = 2 << 10;
 
-  /** A subject is alone if no other has sent a request for this long. */
-  private static final long CONTENTION_MILLIS = 5000;
-
-  /** The subject of the last request, and the time until which other subjects count as active. */
-  private record Activity(String subject, long millis, long contendedUntilMillis) {}
+  /** With more subjects in the last seconds, devices are syncing, and a flood is paced. */
+  private static final int MAX_QUIET_SUBJECT_COUNT = 8;
 
   /** Identifies the requests of one client across its reconnections. */
   private record ClientKey(String subject, long id) {}
@@ -77,7 +74,7 @@ final class Admission {
               .asMap());
 
   private volatile int connectionLimit;
-  private volatile @Nullable Activity lastActivity;
+  private volatile boolean isQuiet = true;
 
   Admission(ApiLimits limits, LongSupplier monotonicMillis) {
     connectionLimit = limits.maxConnections();
@@ -129,31 +126,13 @@ final class Admission {
     }
     long nowMillis = monotonicMillis.getAsLong();
     synchronized (quotasBySubject) {
-      lastActivity =
-          new Activity(principal.subject(), nowMillis, findContentionEnd(principal.subject()));
-      return new Ticket(
-          quotasBySubject
-              .computeIfAbsent(
-                  principal.subject(),
-                  subject ->
-                      new SubjectQuota(
-                          subject,
-                          limits,
-                          () -> monotonicMillis.getAsLong() >= findContentionEnd(subject),
-                          nowMillis))
-              .admitRequest(nowMillis));
+      SubjectQuota quota =
+          quotasBySubject.computeIfAbsent(
+              principal.subject(),
+              subject -> new SubjectQuota(subject, limits, () -> isQuiet, nowMillis));
+      isQuiet = quotasBySubject.size() <= MAX_QUIET_SUBJECT_COUNT;
+      return new Ticket(quota.admitRequest(nowMillis));
     }
-  }
-
-  /** Returns the time from which {@code subject} is alone, unless another sends a request. */
-  private long findContentionEnd(String subject) {
-    Activity last = lastActivity;
-    if (last == null) {
-      return Long.MIN_VALUE;
-    }
-    return last.subject.equals(subject)
-        ? last.contendedUntilMillis
-        : last.millis + CONTENTION_MILLIS;
   }
 
   /** Applies what changes with time. Call it several times a second. */
@@ -163,6 +142,7 @@ final class Admission {
     List<SubjectQuota> quotas;
     synchronized (quotasBySubject) {
       quotasBySubject.values().removeIf(quota -> quota.isIdle(nowMillis));
+      isQuiet = quotasBySubject.size() <= MAX_QUIET_SUBJECT_COUNT;
       quotas = List.copyOf(quotasBySubject.values());
     }
     quotas.forEach(quota -> quota.startWaitingRequests(nowMillis));

@@ -26,6 +26,8 @@ final class SubjectQuota {
   /** A new subject can start four requests before the first has ended. */
   private static final long INITIAL_DEPOSIT_BYTES = COST_BYTES_PER_SECOND / 4;
 
+  private static final int MAX_QUIET_RUNNING_COUNT = 4;
+
   /** Both token buckets are full by then. */
   private static final long IDLE_TIMEOUT_MILLIS = 10_000;
 
@@ -67,7 +69,7 @@ final class SubjectQuota {
 
   private final String subject;
   private final ApiLimits limits;
-  private final BooleanSupplier isAlone;
+  private final BooleanSupplier isQuiet;
   private final Deque<Request> waitingRequests = new ArrayDeque<>(0);
   private double availableRequestCount;
   private long balanceBytes = COST_BYTES_PER_SECOND;
@@ -76,9 +78,9 @@ final class SubjectQuota {
   private int admittedCount;
   private int runningCount;
 
-  /** While {@code isAlone}, no other subject needs the node, so one request always runs. */
-  SubjectQuota(String subject, ApiLimits limits, BooleanSupplier isAlone, long nowMillis) {
-    this.isAlone = isAlone;
+  /** While {@code isQuiet}, few subjects need the node, so some requests run past the budget. */
+  SubjectQuota(String subject, ApiLimits limits, BooleanSupplier isQuiet, long nowMillis) {
+    this.isQuiet = isQuiet;
     this.subject = subject;
     this.limits = limits;
     availableRequestCount = limits.maxRequestsPerSecondPerSubject();
@@ -97,7 +99,7 @@ final class SubjectQuota {
     availableRequestCount--;
     admittedCount++;
     Request request = new Request();
-    if (waitingRequests.isEmpty() && (runningCount == 0 || balanceBytes > 0)) {
+    if (waitingRequests.isEmpty() && (runningCount == 0 || canStartRequest())) {
       takeDeposit(request);
       request.start.complete(null);
     } else {
@@ -112,7 +114,7 @@ final class SubjectQuota {
     synchronized (this) {
       while (!waitingRequests.isEmpty()) {
         refill(nowMillis);
-        if (balanceBytes <= 0 && (runningCount > 0 || !isAlone.getAsBoolean())) {
+        if (!canStartRequest()) {
           break;
         }
         started.add(waitingRequests.remove());
@@ -125,6 +127,10 @@ final class SubjectQuota {
   /** Returns whether a new quota can replace this one. */
   synchronized boolean isIdle(long nowMillis) {
     return admittedCount == 0 && nowMillis - lastRefillMillis > IDLE_TIMEOUT_MILLIS;
+  }
+
+  private boolean canStartRequest() {
+    return balanceBytes > 0 || (runningCount < MAX_QUIET_RUNNING_COUNT && isQuiet.getAsBoolean());
   }
 
   private void takeDeposit(Request request) {

@@ -90,7 +90,7 @@ class AdmissionTest {
   }
 
   @Test
-  void runsTheExpensiveRequestsOfOneSubjectOneAtATime() {
+  void runsTheExpensiveRequestsOfOneSubjectFourAtATimeOnAQuietNode() {
     Admission defaults = new Admission(ApiLimits.createDefault(), () -> nowMillis);
     List<Ticket> flood = IntStream.range(0, 48).mapToObj(_ -> defaults.admitRequest(REP)).toList();
     assertThat(countStarted(flood)).isEqualTo(4);
@@ -98,15 +98,15 @@ class AdmissionTest {
     for (int index = 0; index < 47; index++) {
       flood.get(index).reserveMemory(100 << 20);
       flood.get(index).release();
-      assertThat(countStarted(flood)).isEqualTo(Math.max(4, index + 2));
+      assertThat(countStarted(flood)).isEqualTo(Math.min(48, index + 5));
       assertThat(defaults.admitRequest(ADMINISTRATOR).getStart()).isDone();
     }
     assertThat(defaults.admitRequest(OTHER).getStart()).isDone();
   }
 
   @Test
-  void pacesConcurrentUploadsWhileAnotherSubjectIsActiveButNoSequentialOnes() {
-    Admission defaults = new Admission(ApiLimits.createDefault(), () -> nowMillis);
+  void pacesConcurrentUploadsWhileDevicesSyncButNoSequentialOnes() {
+    Admission defaults = createAdmissionWithDevices();
     List<Ticket> flood = IntStream.range(0, 48).mapToObj(_ -> defaults.admitRequest(REP)).toList();
 
     for (int endedCount = 0; nowMillis < 10_000; nowMillis += 250) {
@@ -140,7 +140,7 @@ class AdmissionTest {
 
   @Test
   void startsARequestBesideALongPollOnceTheDebtIsRepaid() {
-    Admission defaults = new Admission(ApiLimits.createDefault(), () -> nowMillis);
+    Admission defaults = createAdmissionWithDevices();
     Ticket expensive = defaults.admitRequest(REP);
     expensive.reserveMemory(400 << 20);
     expensive.release();
@@ -152,6 +152,16 @@ class AdmissionTest {
     defaults.applyTimeouts();
 
     assertThat(waiting.getStart()).isDone();
+  }
+
+  private Admission createAdmissionWithDevices() {
+    Admission defaults = new Admission(ApiLimits.createDefault(), () -> nowMillis);
+    for (int i = 0; i < 10; i++) {
+      defaults
+          .admitRequest(new Principal("device-" + i, false, List.of(), List.of(), List.of()))
+          .release();
+    }
+    return defaults;
   }
 
   private static long countStarted(List<Ticket> tickets) {
