@@ -5,6 +5,7 @@ import io.nomadtree.server.download.ReadServices;
 import io.nomadtree.server.proto.FeedPage;
 import io.nomadtree.server.proto.FeedQuery;
 import io.nomadtree.server.rpc.Futures;
+import io.nomadtree.server.time.ClusterTime;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -12,8 +13,11 @@ import java.util.concurrent.CompletableFuture;
  * their {@link Notices} wake it. Its methods run one at a time.
  */
 public final class FeedPoll {
-  /** Between two pages, if the first had nothing for the reader. */
-  private static final long MIN_INTERVAL_MILLIS = 100;
+  /**
+   * Between two pages of a reader that waits, unless it is behind. A page closes a range on every
+   * shard and starts a round of the archive, which costs more than a few events do.
+   */
+  private static final long MIN_INTERVAL_MILLIS = 200;
 
   /** Yields the timestamp up to which the feed may deliver, which is at most {@code latest}. */
   public interface Gate {
@@ -49,7 +53,14 @@ public final class FeedPoll {
 
   /** Yields the first verdicts after {@code position}. */
   public CompletableFuture<FeedPage> readFirstPage(long position) {
-    return (waitMillis == 0 ? reads.clock().probeAll() : guessLatest())
+    ClusterTime time = reads.clock().getTime();
+    long ageMillis = time.estimateUnixMillis() - time.getDateMillis(position);
+    long pauseMillis =
+        Math.clamp(MIN_INTERVAL_MILLIS - ageMillis, 0, Math.min(waitMillis, MIN_INTERVAL_MILLIS));
+    return (waitMillis == 0
+            ? reads.clock().probeAll()
+            : Futures.delay(reads.router().getScheduler(), pauseMillis)
+                .thenCompose(_ -> guessLatest()))
         .thenCompose(timestamp -> readPage(position, timestamp, /* isUrgent= */ true));
   }
 

@@ -26,8 +26,8 @@ final class NoticeSubscriber {
   /** The renewals are spread between this interval and twice as much. */
   private static final long MIN_RENEWAL_MILLIS = NoticePublisher.LEASE_MILLIS / 5;
 
-  /** After this time without the notice of any shard, it asks all nodes at each tick. */
-  private static final long MAX_SILENCE_MILLIS = 2000;
+  /** Without the notice of any shard, each tick asks the last sender, and after this time all. */
+  private static final long MAX_SILENCE_MILLIS = 3 * TICK_MILLIS / 2;
 
   /** The subscriptions outlast the pause between two requests of a reader. */
   private static final long LINGER_MILLIS = 10_000;
@@ -43,6 +43,7 @@ final class NoticeSubscriber {
   private @Nullable Consumer<List<ShardNotice>> pathListener;
   private long highestClock;
   private long lastNoticeMillis;
+  private int lastSenderNodeId;
   private long lastDemandMillis;
   private boolean isSubscribed;
 
@@ -96,6 +97,7 @@ final class NoticeSubscriber {
       return;
     }
     lastNoticeMillis = nowMillis;
+    lastSenderNodeId = senderNodeId;
     notices
         .getShardsList()
         .forEach(notice -> highestClock = Math.max(highestClock, notice.getClock()));
@@ -130,6 +132,8 @@ final class NoticeSubscriber {
     isSubscribed = nowMillis - lastDemandMillis < LINGER_MILLIS;
     if (!isSubscribed || nowMillis - lastNoticeMillis >= MAX_SILENCE_MILLIS) {
       renewalMillisByNodeId.clear();
+    } else if (nowMillis - lastNoticeMillis >= TICK_MILLIS / 2) {
+      renewalMillisByNodeId.remove(lastSenderNodeId);
     }
     if (isSubscribed) {
       scheduler.schedule(this::runTick, TICK_MILLIS);

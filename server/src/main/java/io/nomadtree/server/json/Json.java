@@ -77,6 +77,16 @@ public final class Json {
         });
   }
 
+  /** Returns a value that {@link #write} copies from {@code text}, an earlier result of it. */
+  public static JsonNode createRawValue(byte[] text) {
+    return createLazyValue(
+        json -> {
+          json.writeRawValue("");
+          json.flush();
+          ((OutputStream) json.getOutputTarget()).write(text);
+        });
+  }
+
   /** Returns the object that {@code writer} writes. */
   public static ObjectNode buildObject(ValueWriter writer) {
     ByteArrayOutputStream text = new ByteArrayOutputStream();

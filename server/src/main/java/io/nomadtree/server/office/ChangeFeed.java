@@ -14,8 +14,10 @@ import io.nomadtree.server.json.Json;
 import io.nomadtree.server.proto.FeedPage;
 import io.nomadtree.server.proto.StoredTransaction;
 import io.nomadtree.server.shard.Epochs;
+import io.nomadtree.server.shard.TransactionHeads;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -97,27 +99,29 @@ final class ChangeFeed {
   /** Adds the matching events of {@code page}, and advances the position past them. */
   private void addEvents(FeedPage page) {
     position = page.getThrough();
-    List<TransactionRecord> records = new ArrayList<>();
-    long byteCount = 0;
+    List<StoredTransaction> matches = new ArrayList<>();
     for (StoredTransaction stored : page.getTransactionsList()) {
-      if (records.size() == maxCount) {
+      if (matches.size() == maxCount) {
         position = getTimestamp(stored) - 1;
         break;
       }
-      cluster.reserveReplyMemory(byteCount + stored.getSerializedSize(), 0);
-      TransactionRecord record = TransactionFinder.createRecord(stored).build();
-      if (label == null || label.equals(record.getTransaction().getMetadata().getLabel())) {
-        records.add(record);
-        byteCount += stored.getSerializedSize();
+      if (label == null
+          || label.equals(TransactionHeads.parseHead(stored).getMetadata().getLabel())) {
+        matches.add(stored);
       }
     }
     int coveredCount =
         formatter.formatEvents(
-            records,
+            matches.stream()
+                .<Supplier<TransactionRecord>>map(
+                    stored -> () -> TransactionFinder.createRecord(stored).build())
+                .toList(),
+            matches.stream().mapToLong(StoredTransaction::getSerializedSize).sum(),
             (record, event) ->
-                events.add(event.put("cursor", formatCursor(record.getVerdict().getTimestamp()))));
-    if (coveredCount < records.size()) {
-      position = records.get(coveredCount).getVerdict().getTimestamp() - 1;
+                event.put("cursor", formatCursor(record.getVerdict().getTimestamp())),
+            events);
+    if (coveredCount < matches.size()) {
+      position = getTimestamp(matches.get(coveredCount)) - 1;
     }
   }
 

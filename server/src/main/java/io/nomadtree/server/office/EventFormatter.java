@@ -27,6 +27,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Formats decided transactions as the events of docs/office/back-office.md. Unless {@code subtree}
@@ -37,102 +39,125 @@ import java.util.function.BiConsumer;
  */
 record EventFormatter(ClusterAccess cluster, List<String> subtree, boolean expandsMerges) {
 
-  /** A page ends after the event with which its operations pass this length. */
-  private static final int MAX_PAGE_CHARS = 32 << 20;
-
   private static final int MAX_PAGE_EXPANDED_EFFECTS = 100_000;
 
   /**
-   * Passes each record that concerns the subtree, with its event, to {@code consumer}, until the
-   * page is full. Returns how many records it has covered.
+   * A transaction of the page. A usual one is parsed again to be formatted, which takes less time
+   * than the cache misses of a page of parsed ones.
+   *
+   * @param effects null if the record alone determines them
+   */
+  private record Entry(
+      Supplier<TransactionRecord> loader, long timestamp, @Nullable List<Effect> effects) {}
+
+  /**
+   * Adds the event of each record that concerns the subtree to {@code events}, until the page is
+   * full. Returns how many records it has covered.
+   *
+   * @param encodedBytes the size of {@code records}
+   * @param completer adds the caller's keys to an event
    */
   int formatEvents(
-      List<TransactionRecord> records, BiConsumer<TransactionRecord, ObjectNode> consumer) {
-    long encodedBytes = records.stream().mapToLong(TransactionRecord::getSerializedSize).sum();
+      List<Supplier<TransactionRecord>> records,
+      long encodedBytes,
+      BiConsumer<TransactionRecord, ObjectNode> completer,
+      ArrayNode events) {
     cluster.reserveReplyMemory(encodedBytes, 0);
-    List<List<Effect>> effects = listEffects(records);
-    NodePositions positions = refineEffects(records.subList(0, effects.size()), effects);
-    long charCount = 0;
-    int index = 0;
-    for (; index < effects.size() && charCount < MAX_PAGE_CHARS; index++) {
-      TransactionRecord record = records.get(index);
-      var operations = new EventOperations(record, effects.get(index), positions, subtree);
-      EventOperations.Summary summary = operations.summarize();
-      charCount += summary.charCount();
-      if (subtree.isEmpty()
-          || !summary.visibleIndexes().isEmpty()
-          || resolvesVisibleTransaction(record)) {
-        consumer.accept(record, formatEvent(operations, summary.visibleIndexes()));
+    Set<NodeId> nodes = new HashSet<>();
+    List<Entry> entries = listEntries(records, nodes);
+    NodePositions positions = refineEffects(entries, nodes);
+    EventBuffer buffer = new EventBuffer(cluster, encodedBytes);
+    int count = 0;
+    while (count < entries.size() && !buffer.isFull()) {
+      Entry entry = entries.get(count++);
+      TransactionRecord record = entry.loader.get();
+      var operations =
+          new EventOperations(
+              record,
+              entry.effects != null ? entry.effects : listPlainEffects(record),
+              positions,
+              subtree);
+      BitSet visibleIndexes = subtree.isEmpty() ? new BitSet() : operations.listVisibleIndexes();
+      if (subtree.isEmpty() || !visibleIndexes.isEmpty() || resolvesVisibleTransaction(record)) {
+        ObjectNode event = formatEvent(operations, visibleIndexes);
+        completer.accept(record, event);
+        events.add(buffer.encodeEvent(event));
       }
     }
-    return index;
+    return count;
   }
 
-  /** Returns the effects of each of the first records, until their merges fill the page. */
-  private List<List<Effect>> listEffects(List<TransactionRecord> records) {
-    List<List<Effect>> effects = new ArrayList<>();
+  /** Returns the first records, until their merges fill the page, and adds their {@code nodes}. */
+  private List<Entry> listEntries(List<Supplier<TransactionRecord>> records, Set<NodeId> nodes) {
+    List<Entry> entries = new ArrayList<>();
     long expandedCount = 0;
     for (int i = 0; i < records.size() && expandedCount < MAX_PAGE_EXPANDED_EFFECTS; i++) {
-      TransactionRecord record = records.get(i);
-      if (!isCommitted(record)) {
-        effects.add(List.of());
-      } else if (expandsMerges && EffectLister.hasMergeWithChildren(record)) {
-        effects.add(EffectLister.listExpandedEffects(cluster, record));
-        expandedCount += effects.getLast().size();
-      } else {
-        effects.add(EffectLister.listEffects(record));
-      }
-      effects.set(
-          i, EffectLister.applyRecomputedValues(cluster, record.getVerdict(), effects.get(i)));
-    }
-    return effects;
-  }
-
-  /** Corrects {@code effects} by what the nodes' headers show, and returns those headers. */
-  private NodePositions refineEffects(List<TransactionRecord> records, List<List<Effect>> effects) {
-    NodePositions positions = loadPositions(records, effects);
-    for (int i = 0; i < records.size(); i++) {
-      long timestamp = records.get(i).getVerdict().getTimestamp();
-      effects.set(
-          i,
-          new AncestorEffects(cluster, subtree, positions, timestamp)
-              .markEffects(
-                  EffectLister.removeRepeatedEndings(effects.get(i), timestamp, positions)));
-    }
-    return effects.stream().flatMap(List::stream).anyMatch(effect -> effect.affectedTop() != null)
-        ? loadPositions(records, effects)
-        : positions;
-  }
-
-  private NodePositions loadPositions(List<TransactionRecord> records, List<List<Effect>> effects) {
-    Set<NodeId> nodes = new HashSet<>();
-    long timestamp = 0;
-    for (int i = 0; i < records.size(); i++) {
-      TransactionRecord record = records.get(i);
-      Transaction transaction = record.getTransaction();
+      TransactionRecord record = records.get(i).get();
       Verdict verdict = record.getVerdict();
-      timestamp = Math.max(timestamp, verdict.getTimestamp());
-      for (Effect effect : effects.get(i)) {
-        OperationLocator.addNodes(transaction.getId(), effect.operation(), nodes);
-        for (NodeId node : new NodeId[] {effect.findRestructuredNode(), effect.affectedTop()}) {
-          if (node != null) {
-            nodes.add(node);
-          }
-        }
+      List<Effect> effects = listPlainEffects(record);
+      boolean isPlain =
+          verdict.getRecomputedIndexesCount() == 0
+              && effects.stream().allMatch(effect -> effect.findRestructuredNode() == null);
+      if (!isPlain
+          && expandsMerges
+          && isCommitted(record)
+          && EffectLister.hasMergeWithChildren(record)) {
+        effects = EffectLister.listExpandedEffects(cluster, record);
+        expandedCount += effects.size();
       }
-      for (int index = 0;
-          !isCommitted(record) && index < transaction.getOperationsCount();
-          index++) {
-        if (isWellFormed(record, index)) {
-          OperationLocator.addNodes(transaction.getId(), transaction.getOperations(index), nodes);
-        }
-      }
-      verdict.getRedirectsList().forEach(redirect -> nodes.add(NodeId.of(redirect.getTo())));
-      if (!verdict.getConflict().getNode().isEmpty()) {
-        nodes.add(NodeId.of(verdict.getConflict().getNode()));
+      effects = EffectLister.applyRecomputedValues(cluster, verdict, effects);
+      addNodes(record, effects, nodes);
+      entries.add(
+          isPlain
+              ? new Entry(records.get(i), verdict.getTimestamp(), null)
+              : new Entry(() -> record, verdict.getTimestamp(), effects));
+    }
+    return entries;
+  }
+
+  private static List<Effect> listPlainEffects(TransactionRecord record) {
+    return isCommitted(record) ? EffectLister.listEffects(record) : List.of();
+  }
+
+  /** Corrects the effects by what the headers of {@code nodes} show, and returns those headers. */
+  private NodePositions refineEffects(List<Entry> entries, Set<NodeId> nodes) {
+    long lastTimestamp = entries.stream().mapToLong(Entry::timestamp).max().orElse(0);
+    NodePositions positions = cluster.loadPositions(nodes, lastTimestamp);
+    int nodeCount = nodes.size();
+    for (int i = 0; i < entries.size(); i++) {
+      Entry entry = entries.get(i);
+      if (entry.effects != null) {
+        List<Effect> refined =
+            new AncestorEffects(cluster, subtree, positions, entry.timestamp)
+                .markEffects(
+                    EffectLister.removeRepeatedEndings(entry.effects, entry.timestamp, positions));
+        refined.stream().map(Effect::affectedTop).filter(Objects::nonNull).forEach(nodes::add);
+        entries.set(i, new Entry(entry.loader, entry.timestamp, refined));
       }
     }
-    return cluster.loadPositions(nodes, timestamp);
+    return nodes.size() > nodeCount ? cluster.loadPositions(nodes, lastTimestamp) : positions;
+  }
+
+  /** Adds the nodes whose positions the event of {@code record} needs. */
+  private static void addNodes(TransactionRecord record, List<Effect> effects, Set<NodeId> nodes) {
+    Transaction transaction = record.getTransaction();
+    Verdict verdict = record.getVerdict();
+    for (Effect effect : effects) {
+      OperationLocator.addNodes(transaction.getId(), effect.operation(), nodes);
+      NodeId restructured = effect.findRestructuredNode();
+      if (restructured != null) {
+        nodes.add(restructured);
+      }
+    }
+    for (int index = 0; !isCommitted(record) && index < transaction.getOperationsCount(); index++) {
+      if (isWellFormed(record, index)) {
+        OperationLocator.addNodes(transaction.getId(), transaction.getOperations(index), nodes);
+      }
+    }
+    verdict.getRedirectsList().forEach(redirect -> nodes.add(NodeId.of(redirect.getTo())));
+    if (!verdict.getConflict().getNode().isEmpty()) {
+      nodes.add(NodeId.of(verdict.getConflict().getNode()));
+    }
   }
 
   /** A dismissal touches no node, so it belongs to the subtrees of what it dismisses. */
@@ -142,16 +167,16 @@ record EventFormatter(ClusterAccess cluster, List<String> subtree, boolean expan
             .map(resolve -> cluster.findTransaction(resolve.getTransaction()))
             .filter(Objects::nonNull)
             .map(stored -> TransactionFinder.createRecord(stored).build())
-            .anyMatch(
-                failed ->
-                    !new EventOperations(
-                            failed,
-                            List.of(),
-                            loadPositions(List.of(failed), List.of(List.of())),
-                            subtree)
-                        .summarize()
-                        .visibleIndexes()
-                        .isEmpty());
+            .anyMatch(this::isFailureVisible);
+  }
+
+  private boolean isFailureVisible(TransactionRecord failed) {
+    Set<NodeId> nodes = new HashSet<>();
+    addNodes(failed, List.of(), nodes);
+    NodePositions positions = cluster.loadPositions(nodes, failed.getVerdict().getTimestamp());
+    return !new EventOperations(failed, List.of(), positions, subtree)
+        .listVisibleIndexes()
+        .isEmpty();
   }
 
   private ObjectNode formatEvent(EventOperations operations, BitSet visibleIndexes) {

@@ -19,25 +19,20 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The effects of a commit, or else the operations as they were uploaded. Paths can make their text
- * a thousand times as large as the transaction, so it is only produced while the reply is written.
+ * a thousand times as large as the transaction, so it is written without being built.
  */
 record EventOperations(
     TransactionRecord record, List<Effect> effects, NodePositions positions, List<String> subtree) {
-  /** Of the operations that the reader sees. */
-  record Summary(BitSet visibleIndexes, long charCount) {}
-
-  Summary summarize() {
+  BitSet listVisibleIndexes() {
     OperationLocator locator = createLocator();
     BitSet visibleIndexes = new BitSet();
-    long charCount = 0;
     for (int index = 0; index < getCount(); index++) {
       LocatedOperation located = locate(index, locator);
       if (located != null) {
         visibleIndexes.set(located.index());
-        charCount += located.estimateCharCount();
       }
     }
-    return new Summary(visibleIndexes, charCount);
+    return visibleIndexes;
   }
 
   void writeArray(JsonGenerator json) throws IOException {

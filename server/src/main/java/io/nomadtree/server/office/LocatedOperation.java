@@ -36,17 +36,6 @@ record LocatedOperation(
   private static final SerializableString OPERATION_INDEX = new SerializedString("operationIndex");
   private static final SerializableString PATH = new SerializedString("path");
 
-  /** For the keys and IDs, which the encoded operation lacks or has in binary. */
-  private static final int USUAL_ADDED_CHARS = 128;
-
-  /** Returns the approximate length of its JSON, without formatting a path. */
-  long estimateCharCount() {
-    return USUAL_ADDED_CHARS
-        + operation.getSerializedSize()
-        + (location == null ? 0 : location.getLength())
-        + (otherLocation == null ? 0 : otherLocation.getLength());
-  }
-
   void write(JsonGenerator json, OperationWriter writer, OperationLocator paths, Role role)
       throws IOException {
     json.writeStartObject();

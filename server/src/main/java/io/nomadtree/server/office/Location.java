@@ -28,6 +28,10 @@ final class Location {
     this.isVisible = isVisible;
   }
 
+  static Location ofRoot(List<String> subtree) {
+    return new Location(null, NodePath.ROOT, 0, 0, subtree.isEmpty());
+  }
+
   /** It is visible if it lies within {@code subtree}. */
   static Location of(NodePath path, List<String> subtree) {
     int depth = path.getNames().size();

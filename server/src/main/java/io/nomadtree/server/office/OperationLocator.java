@@ -205,7 +205,7 @@ final class OperationLocator {
 
   private void clearLocations() {
     locations = new HashMap<>();
-    locations.put(NodeId.ROOT, Location.of(NodePath.ROOT, subtree));
+    locations.put(NodeId.ROOT, Location.ofRoot(subtree));
   }
 
   private @Nullable Position findPosition(NodeId node) {

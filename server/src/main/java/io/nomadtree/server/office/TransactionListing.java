@@ -36,6 +36,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
@@ -128,12 +129,13 @@ final class TransactionListing {
     int coveredCount =
         new EventFormatter(cluster, List.of(), /* expandsMerges= */ false)
             .formatEvents(
-                records,
+                records.stream().<Supplier<TransactionRecord>>map(record -> () -> record).toList(),
+                page.getSerializedSize(),
                 (record, event) -> {
                   event.set("conflictOperation", conflicts.get(record.getVerdict().getConflict()));
-                  transactions.add(
-                      event.set("resolution", TransactionJson.formatResolution(record)));
-                });
+                  event.set("resolution", TransactionJson.formatResolution(record));
+                },
+                transactions);
     long lastTimestamp =
         page.getHasMore() || coveredCount < page.getRecordsCount()
             ? page.getRecords(coveredCount - 1).getVerdict().getTimestamp()
