@@ -22,6 +22,7 @@ the [manual](../README.md#documentation) describes today's. [bugs/](bugs) has th
 - [The server retries waiting work](server-retries.md)
 - [The write side of the archive, and the output gate](archive.md)
 - [Base backups and the restore from an archive](archive-restore.md)
+- [A standby cluster](standby.md)
 - [Devices continue after a restore](device-continuation.md)
 - [Recovering a lost majority](lost-majority.md)
 - [Backup, restore and epochs](backup.md)

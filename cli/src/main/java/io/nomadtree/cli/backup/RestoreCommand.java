@@ -1,14 +1,11 @@
 package io.nomadtree.cli.backup;
 
 import io.nomadtree.cli.ConnectionOptions;
-import io.nomadtree.cli.S3Options;
 import io.nomadtree.cli.erasure.ErasuresCommand;
 import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.core.Timestamps;
 import io.nomadtree.server.archive.ArchiveNames;
-import io.nomadtree.server.auth.ClusterKey;
 import io.nomadtree.server.backup.BackupFormat;
-import io.nomadtree.server.node.ArchiveConfiguration;
 import io.nomadtree.server.objectstore.ObjectStore;
 import io.nomadtree.server.objectstore.ObjectStoreLocation;
 import io.nomadtree.server.restore.ArchiveReader;
@@ -25,9 +22,6 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.DateTimeException;
 import java.time.Instant;
-import java.util.HashSet;
-import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -50,7 +44,7 @@ public final class RestoreCommand implements Callable<Integer> {
   @Spec private CommandSpec spec;
   @Mixin private ConnectionOptions connection;
   @Mixin private TransferOptions transfer;
-  @Mixin private S3Options s3;
+  @Mixin private ArchiveSourceOptions archive;
   @Mixin private TailOptions tailOptions;
 
   @Parameters(
@@ -66,12 +60,6 @@ public final class RestoreCommand implements Callable<Integer> {
       description =
           "Restore the archive up to this ISO 8601 instant or timestamp (default: its latest cut).")
   private @Nullable String at;
-
-  @Option(
-      names = "--archive-key",
-      paramLabel = "FILE",
-      description = "The key of the archive (default: archive.key in the directory of --cluster).")
-  private @Nullable Path keyFile;
 
   @Option(
       names = "--erasures",
@@ -93,7 +81,7 @@ public final class RestoreCommand implements Callable<Integer> {
     NativeLibraries.loadZstd();
     int parallelism =
         transfer.getParallelism(isVerifyOnly ? 0 : connection.resolve().urls().size());
-    ObjectStoreLocation location = s3.createLocation(source);
+    ObjectStoreLocation location = archive.createLocation(source);
     if (location.isS3() || isArchiveDirectory(Path.of(source))) {
       restoreArchive(location, parallelism);
     } else if (at != null) {
@@ -108,18 +96,8 @@ public final class RestoreCommand implements Callable<Integer> {
   private void restoreArchive(ObjectStoreLocation location, int parallelism) throws IOException {
     Cut.Target target = parseTarget();
     var _ = tailOptions.parseExcludedIds(); // A mistake must not seal the archive.
-    Set<String> warnings = new HashSet<>();
-    try (ObjectStore store = location.openStore(readKey(), Runnable::run)) {
-      ArchiveReader reader =
-          new ArchiveReader(
-              store,
-              Awaiter.BLOCKING,
-              parallelism,
-              warning -> {
-                if (warnings.add(warning)) {
-                  spec.commandLine().getErr().println("warning: " + warning);
-                }
-              });
+    try (ObjectStore store = archive.openStore(location, connection)) {
+      ArchiveReader reader = archive.createReader(store, parallelism);
       if (isVerifyOnly) {
         printPlan(ArchiveRestore.verifyArchive(reader, target));
         return;
@@ -209,23 +187,6 @@ public final class RestoreCommand implements Callable<Integer> {
       return entries.anyMatch(
           entry -> ArchiveNames.parseEpochDirectory(entry.getFileName() + "/").isPresent());
     }
-  }
-
-  private ClusterKey readKey() throws IOException {
-    return ClusterKey.read(
-        Optional.ofNullable(keyFile)
-            .or(
-                () ->
-                    connection
-                        .getClusterDirectory()
-                        .map(directory -> directory.resolve(ArchiveConfiguration.KEY_FILE))
-                        .filter(Files::exists))
-            .orElseThrow(
-                () ->
-                    new ParameterException(
-                        spec.commandLine(),
-                        "the archive is encrypted; give its cluster's archive.key with"
-                            + " --archive-key")));
   }
 
   private Cut.Target parseTarget() {

@@ -48,6 +48,13 @@ final class TailOptions {
       description = "As --replay, but store these transactions as failed.")
   private List<String> excludedIds = new ArrayList<>();
 
+  TailOptions() {}
+
+  /** For a command without the options, which replays the whole tail. */
+  TailOptions(CommandSpec spec) {
+    this.spec = spec;
+  }
+
   boolean isReplayRequested() {
     return replaysTail || !excludedIds.isEmpty();
   }

@@ -1,6 +1,8 @@
 package io.nomadtree.cli.cluster;
 
+import io.nomadtree.cli.backup.PromoteCommand;
 import io.nomadtree.cli.backup.SalvageCommand;
+import io.nomadtree.cli.backup.StandbyCommand;
 import io.nomadtree.cli.office.TrafficCommand;
 import picocli.CommandLine.Command;
 
@@ -22,5 +24,7 @@ import picocli.CommandLine.Command;
       UpgradeCommand.class,
       SetArchiveCommand.class,
       SalvageCommand.class,
+      StandbyCommand.class,
+      PromoteCommand.class,
     })
 public final class ClusterCommand {}

@@ -5,19 +5,26 @@ import static io.nomadtree.integration.faults.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.nomadtree.cli.Main;
 import io.nomadtree.protocol.Node;
 import io.nomadtree.protocol.ReadRequest;
 import io.nomadtree.server.auth.ClusterKey;
 import io.nomadtree.server.cluster.ClusterOrigin;
 import io.nomadtree.server.cluster.JsonClient;
+import io.nomadtree.server.cluster.LocalCluster;
 import io.nomadtree.server.cluster.LocalClusterOptions;
 import io.nomadtree.server.json.Json;
 import io.nomadtree.server.objectstore.ObjectStoreLocation;
 import io.nomadtree.server.objectstore.S3Server;
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
 
 /** {@code restore} with an archive as its source. */
@@ -97,6 +104,44 @@ class ArchiveCommandTest extends RestoreTestBase {
     assertThat(
             runCommand("feed", "--consumer", "erp", "--cluster", clusterDirectory).assertSuccess())
         .isEmpty();
+  }
+
+  @Test
+  void promotesAStandbyWhileItsSourceStillRuns() throws Exception {
+    startCluster(LAYOUT, ClusterOrigin.EMPTY);
+    insertNode("before");
+    Path archive = clusterDirectory.resolve("archive");
+    Path standbyDirectory = directory.resolve("standby");
+    ClusterOrigin origin = new ClusterOrigin(true, clusterDirectory);
+    ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
+    try (LocalCluster standby = LocalCluster.start(standbyDirectory, LAYOUT, origin)) {
+      StringWriter progress = new StringWriter();
+      Future<Integer> follower =
+          threads.submit(
+              () ->
+                  Main.createCommandLine()
+                      .setOut(new PrintWriter(progress))
+                      .execute(
+                          "cluster",
+                          "standby",
+                          archive.toString(),
+                          "--cluster",
+                          standbyDirectory.toString()));
+      waitUntil("the first cut", () -> progress.toString().contains("has the archive up to"));
+      insertNode("during");
+      insertNode("last");
+
+      String output =
+          runCommand("cluster", "promote", archive, "--cluster", standbyDirectory).assertSuccess();
+
+      assertThat(output).contains("Promoted as epoch ");
+      JsonNode tree = new JsonClient(standby.getEndpoint()).get("/v1/tree", Map.of("node", "/"));
+      assertThat(tree.at("/node/children").findValuesAsText("name"))
+          .containsExactly("before", "during", "last");
+      assertThat(follower.get()).isZero();
+    } finally {
+      threads.shutdownNow();
+    }
   }
 
   @Test

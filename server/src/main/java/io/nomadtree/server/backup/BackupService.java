@@ -206,6 +206,9 @@ public final class BackupService {
               ? CompletableFuture.completedFuture(BackupResponse.newBuilder())
               : acknowledge(recordBackup(request.getComplete(), range));
       case BEGIN_RESTORE -> acknowledge(restorer.beginRestore(request.getBeginRestore()));
+      case BEGIN_STANDBY_STEP ->
+          acknowledge(restorer.beginStandbyStep(request.getBeginStandbyStep()));
+      case SET_STANDBY_CUT -> acknowledge(restorer.setStandbyCut(request.getSetStandbyCut()));
       case RESTORE_PAGE ->
           acknowledge(
               request.getLogPageNumber() == 0

@@ -11,6 +11,7 @@ import io.nomadtree.server.proto.EpochState;
 import io.nomadtree.server.proto.ShardCounters;
 import io.nomadtree.server.proto.ShardEntry;
 import io.nomadtree.server.proto.ShardWrites;
+import io.nomadtree.server.proto.StandbyStep;
 import io.nomadtree.server.rpc.Futures;
 import io.nomadtree.server.rpc.KeyRange;
 import io.nomadtree.server.shard.Epochs;
@@ -96,6 +97,39 @@ final class Restorer {
         ShardCounters.newBuilder().setClock(origin.getTimestamp()));
   }
 
+  CompletableFuture<Void> beginStandbyStep(StandbyStep step) {
+    if (!lastChange.isDone()) {
+      return retryAfterChange(() -> beginStandbyStep(step));
+    }
+    StandbyStep current = checkStandby();
+    return current.getIsLast() || step.getNumber() != current.getNumber() + 1
+        ? lastChange
+        : appendChange(getEpochState().toBuilder().setStandby(step), ShardCounters.newBuilder());
+  }
+
+  CompletableFuture<Void> setStandbyCut(long timestamp) {
+    if (!lastChange.isDone()) {
+      return retryAfterChange(() -> setStandbyCut(timestamp));
+    }
+    checkStandby();
+    if (!isLoading()) {
+      return lastChange;
+    }
+    EpochState.Builder changed = getEpochState().toBuilder();
+    changed
+        .getOriginsBuilder(changed.getOriginsCount() - 1)
+        .setTimestamp(timestamp)
+        .setIsLatestCut(true);
+    return appendChange(changed, ShardCounters.newBuilder().setClock(timestamp));
+  }
+
+  private StandbyStep checkStandby() {
+    if (!getEpochState().hasStandby()) {
+      throw createError("shard " + leadership.getShardId() + " is not one of a standby cluster");
+    }
+    return getEpochState().getStandby();
+  }
+
   /** Has no effect after the restore, because devices may have changed the same records. */
   CompletableFuture<Void> restorePage(ByteString compressedPage, KeyRange range) {
     checkBegun();
@@ -133,6 +167,11 @@ final class Restorer {
     checkBegun();
     if (!isLoading()) {
       return lastChange;
+    }
+    if (getEpochState().hasStandby()
+        && !getEpochState().getOriginsList().getLast().getIsLatestCut()) {
+      // The shard has records above the cut of its origin.
+      throw createError("the cluster is a standby; finish it with 'cluster promote'");
     }
     long timestamp = firstTimestamp != 0 ? firstTimestamp : issueFirstTimestamp(lostCeiling);
     EpochState.Builder finished =

@@ -1,6 +1,8 @@
 package io.nomadtree.server.restore;
 
+import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.protocol.EpochOrigin;
+import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.server.archive.ArchiveFormat;
 import io.nomadtree.server.archive.ArchiveNames;
 import io.nomadtree.server.archive.Manifests;
@@ -53,11 +55,15 @@ public final class ArchiveRestore {
    */
   public RestorePlan planRestore(Cut.Target target, RandomGenerator random) {
     Optional<Epochs> begun = loader.findBegunRestore();
+    if (!isTest && begun.isPresent() && begun.get().getState().hasStandby()) {
+      throw new NomadtreeException(
+          ErrorCode.MALFORMED, "the cluster is a standby; finish it with 'cluster promote'");
+    }
     epoch = begun.map(Epochs::getCurrent).orElseGet(() -> BackupLoader.createEpoch(random));
     RestorePlanner planner = new RestorePlanner(reader);
     if (!isTest) {
       planner.checkCovered(selectCut(planner, target, begun));
-      sealArchive(planner.getNewestEpoch());
+      sealArchive(planner.getNewestEpoch(), epoch);
       planner = new RestorePlanner(reader);
     }
     return planner.createPlan(selectCut(planner, target, begun));
@@ -65,13 +71,23 @@ public final class ArchiveRestore {
 
   /** Loads the base and the log. The cluster serves nothing yet. */
   public void loadCut(RestorePlan plan, int maxPageBytes) {
+    addErasures();
+    loadCut(plan, maxPageBytes, EpochState.newBuilder());
+  }
+
+  /** The cluster repeats them before it serves. */
+  void addErasures() {
     for (String name : reader.listDirectory(ErasureArchive.DIRECTORY)) {
       loader.addErasure(
           reader.readObject(
               name, (_, content) -> Messages.parse(ErasureDocument.parser(), content)));
     }
+  }
+
+  /** {@code proposed} can have the first step of a standby. */
+  void loadCut(RestorePlan plan, int maxPageBytes, EpochState.Builder proposed) {
     loader.beginRestore(
-        EpochState.newBuilder()
+        proposed
             .addAllOrigins(plan.origins())
             .addOrigins(
                 EpochOrigin.newBuilder()
@@ -141,8 +157,8 @@ public final class ArchiveRestore {
    * Ends {@code newestEpoch}. If an earlier restore has done that, it ends the epoch of that
    * restore, whose cluster can still come to serve.
    */
-  private void sealArchive(int newestEpoch) {
-    for (int sealed = newestEpoch; sealed != epoch; ) {
+  void sealArchive(int newestEpoch, int successorEpoch) {
+    for (int sealed = newestEpoch; sealed != successorEpoch; ) {
       Manifests.Last last = reader.awaiter().await(Manifests.findLast(reader.store(), sealed));
       if (last.manifest().hasSeal()) {
         sealed = last.manifest().getSeal().getSuccessorEpoch();
@@ -151,7 +167,7 @@ public final class ArchiveRestore {
             ArchiveManifest.newBuilder()
                 .setEpoch(sealed)
                 .setNumber(last.number() + 1)
-                .setSeal(ArchiveSeal.newBuilder().setSuccessorEpoch(epoch))
+                .setSeal(ArchiveSeal.newBuilder().setSuccessorEpoch(successorEpoch))
                 .build();
         appendSeal(seal);
       }

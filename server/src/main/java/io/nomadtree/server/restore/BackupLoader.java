@@ -113,6 +113,11 @@ public final class BackupLoader {
         part -> part.size() == records.size() ? compressedPage : BackupFormat.encodePage(part));
   }
 
+  /** Numbers the following pages of the log from {@code count + 1} on. */
+  void setLogPageCount(long count) {
+    logPageCount = count;
+  }
+
   /**
    * Sends the next page of a log, once all earlier pages have been acknowledged. Each run of one
    * restore must send the same pages, because a shard skips those whose number it has passed.

@@ -27,6 +27,10 @@ public record RestorePlan(
   /** The segments of one epoch up to the manifest {@code end}, which apply up to {@code cut}. */
   record EpochLog(ArchiveManifest end, long cut, List<LogScanner.Block> blocks) {}
 
+  RestorePlan withoutAccess() {
+    return new RestorePlan(cut, origins, base, logs, Optional.empty(), lostCeiling, isLatest);
+  }
+
   public long countSegments() {
     return logs.stream()
         .flatMap(log -> log.blocks.stream())

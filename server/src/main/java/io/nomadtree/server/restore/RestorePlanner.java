@@ -46,6 +46,19 @@ final class RestorePlanner {
     return epochs.getLast().getEpoch();
   }
 
+  /**
+   * Returns the plan of the latest cut for a cluster that already holds {@code base} and {@code
+   * log}.
+   */
+  RestorePlan createLatestPlan(BaseBackup base, RestorePlan.EpochLog log) {
+    return completePlan(selectCut(Cut.Target.LATEST), base, List.of(log));
+  }
+
+  /** Returns the last manifest of a round, and throws if a later one is damaged. */
+  ArchiveManifest getLastManifest() {
+    return getEpoch(selectCut(Cut.Target.LATEST)).getLastManifest();
+  }
+
   /** Returns the cut in the epoch that served at {@code target}, or the last cut before that. */
   Cut selectCut(Cut.Target target) {
     ArchivedEpoch epoch =
@@ -108,12 +121,16 @@ final class RestorePlanner {
               ancestor,
               logs.isEmpty() ? candidate.base.getStart() : ArchiveManifest.getDefaultInstance()));
     }
+    return completePlan(cut, candidate.base, logs);
+  }
+
+  private RestorePlan completePlan(Cut cut, BaseBackup base, List<RestorePlan.EpochLog> logs) {
     ArchivedEpoch newest = epochs.getLast();
     ArchiveManifest last = newest.getLastManifest();
     return new RestorePlan(
         cut,
         getEpoch(cut).getOrigins(),
-        candidate.base,
+        base,
         logs,
         newest.readAccess(),
         Math.max(last.getTimestamp(), last.getCeiling()),

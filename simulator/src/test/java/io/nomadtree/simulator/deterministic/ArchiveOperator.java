@@ -10,6 +10,7 @@ import io.nomadtree.server.restore.Awaiter;
 import io.nomadtree.server.restore.BackupLoader;
 import io.nomadtree.server.restore.Cut;
 import io.nomadtree.server.restore.RestorePlan;
+import io.nomadtree.server.restore.Standby;
 import io.nomadtree.server.rpc.Futures;
 import io.nomadtree.server.simulation.MemoryObjectStore;
 import io.nomadtree.server.simulation.Simulation;
@@ -85,6 +86,21 @@ final class ArchiveOperator {
 
   BackupLoader createLoader() {
     return new BackupLoader(new BackupClient(this::sendRequest), awaiter);
+  }
+
+  Standby openStandby() {
+    return Standby.open(reader, createLoader(), pageBytes, simulation.getRandom());
+  }
+
+  /** Returns the origin of the new epoch. */
+  EpochOrigin promoteStandby() {
+    BackupLoader loader = createLoader();
+    RestorePlan plan = Standby.open(reader, loader, pageBytes, simulation.getRandom()).promote();
+    return loader
+        .finishRestore(plan.base().getHorizon(), plan.lostCeiling())
+        .getState()
+        .getOriginsList()
+        .getLast();
   }
 
   /** Returns the origin of the new epoch. */
