@@ -139,12 +139,15 @@ final class FollowerSupervisor {
     }
   }
 
-  /** Transfers the leadership to the most advanced responsive follower, if there is one. */
+  /** Transfers the leadership to the most advanced responsive follower, preferably a warm one. */
   CompletableFuture<?> transferLeadership() {
     return driver.getFollowers().stream()
         .filter(follower -> membership.isVoter(follower.getNodeId()))
         .filter(follower -> follower.getMillisSinceResponse() < RESPONSIVE_MILLIS)
-        .max(Comparator.comparingLong(FollowerTracker::getMatchIndex))
+        .max(
+            Comparator.comparing(
+                    (FollowerTracker follower) -> follower.isCaughtUp() && !follower.isWarmingUp())
+                .thenComparingLong(FollowerTracker::getMatchIndex))
         .<CompletableFuture<?>>map(follower -> driver.transferLeadership(follower.getNodeId()))
         .orElse(CompletableFuture.completedFuture(null));
   }

@@ -120,6 +120,22 @@ class FailoverTest {
   }
 
   @Test
+  void passesOverANodeThatWarmsUpWhenItStops() {
+    for (int warmingNodeId : List.of(2, 3)) {
+      Simulation other = new Simulation(1);
+      SimulatedCluster group = new SimulatedCluster(other, 3, 1, TINY_OPTIONS);
+      other.getNode(warmingNodeId).getProcess().setWarmingUp(true);
+      group.commitEntries(5);
+      other.runFor(1000);
+      long term = group.awaitLeader().getLeaderTerm();
+
+      other.await(group.getReplication(1).stop(), TIMEOUT_MILLIS);
+
+      assertThat(group.awaitLeaderAfter(term).getNodeId()).isEqualTo(5 - warmingNodeId);
+    }
+  }
+
+  @Test
   void electsANodeThatWarmsUpIfTheLeaderFails() {
     long term = cluster.awaitLeader().getLeaderTerm();
     cluster.commitEntries(10);
