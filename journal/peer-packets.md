@@ -74,3 +74,13 @@ At 48 nodes and 50 syncs/s, a sync still took 116 Raft messages. Each of its ent
 groups carries the commit index, and a follower that owes no ack gets a heartbeat only after 200 ms. `IdleGroupTest` counts under 4.5 messages for a sparse entry.
 
 MicroRaft's ring buffer had 34,000 slots, or 137 KB for each replica, and kept 4 MiB of committed entries. It now has 5,200, and each tick evicts what the followers have.
+
+## Starting 1,024 shards
+
+Twelve nodes with heaps of 512 MB used about 60 MB each, but on 8 cores of an overloaded machine, they were still electing leaders after 150 s. Thread dumps and the code showed three costs that grow with the shards:
+
+| Cost | Change |
+|---|---|
+| A placement was computed by a pass over all shards, for each replica four times a second, and for each rejoin request | Once for each map |
+| Each rejoining replica asked every silent witness ten times a second | Twice a second |
+| A call to all shards asked three nodes for each unknown leader, 20 times a second | 64 shards in each sweep |

@@ -29,12 +29,16 @@ import org.jspecify.annotations.Nullable;
  * <p>A new replica of an existing group follows the same rule.
  */
 final class RejoinProtocol {
+  /** When a cluster starts, each of its replicas asks every node. */
+  private static final int TICKS_PER_WITNESS_REQUEST = 5;
+
   private final ReplicaContext context;
   private final ReplicaLog log;
   private final Membership membership;
   private final VoucherIssuer voucherIssuer;
   private final VoucherHolder voucherHolder;
   private RejoinRound round;
+  private long witnessTickCount;
   private @Nullable LogPosition admission;
 
   RejoinProtocol(ReplicaContext context, ReplicaLog log, Membership membership) {
@@ -98,7 +102,11 @@ final class RejoinProtocol {
       RejoinRequest.Builder request =
           RejoinRequest.newBuilder().setNonce(round.getNonce()).setNeedsAdmission(!canFollow());
       Set<Integer> nodeIds = round.listPeerNodeIds();
-      nodeIds.addAll(round.listMissingNodeIds());
+      List<Integer> missingNodeIds = round.listMissingNodeIds();
+      if (!nodeIds.containsAll(missingNodeIds)
+          && witnessTickCount++ % TICKS_PER_WITNESS_REQUEST == 0) {
+        nodeIds.addAll(missingNodeIds);
+      }
       for (int nodeId : nodeIds) {
         request.setVoucherId(log.getVoucherIds().getOrDefault(nodeId, 0L));
         context.send(nodeId, ReplicaMessage.newBuilder().setRejoinRequest(request));

@@ -28,6 +28,7 @@ import java.util.concurrent.ConcurrentHashMap;
  */
 final class LeaderCalls {
   private static final long SWEEP_INTERVAL_MILLIS = 50;
+  private static final int MAX_QUERIES_PER_SWEEP = 64;
   private static final long FIRST_RESEND_MILLIS = 1000;
   private static final long CALL_TIMEOUT_MILLIS = 60_000;
 
@@ -81,6 +82,7 @@ final class LeaderCalls {
   private final Map<Integer, Long> lastReplyMillisByNodeId = new HashMap<>();
   private long nextCallId;
   private boolean isSweepScheduled;
+  private long sweepCount;
 
   LeaderCalls(int nodeId, Environment environment, Scheduler scheduler, Transport transport) {
     this.environment = environment;
@@ -271,7 +273,10 @@ final class LeaderCalls {
       for (int shardId : slowShardIds) {
         Route route = getRoute(shardId);
         route.silentSinceMillis = Math.min(route.silentSinceMillis, nowMillis);
-        if (isLeaderResponsive(route, nowMillis)) {
+        // The shards take turns, so that a cluster that starts is not flooded with queries.
+        if (isLeaderResponsive(route, nowMillis)
+            || (sweepCount + shardId) % Math.ceilDiv(slowShardIds.size(), MAX_QUERIES_PER_SWEEP)
+                != 0) {
           continue;
         }
         RpcMessage query =
@@ -282,6 +287,7 @@ final class LeaderCalls {
                 .build();
         route.memberNodeIds.forEach(member -> actions.add(() -> endpoint.send(member, query)));
       }
+      sweepCount++;
       isSweepScheduled = false;
       scheduleSweep();
     }

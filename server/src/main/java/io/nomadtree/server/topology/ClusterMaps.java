@@ -154,14 +154,21 @@ public final class ClusterMaps {
         .toList();
   }
 
-  static GroupPlacement toPlacement(ClusterMap map, ClusterShard shard) {
-    long earlierShardCount =
-        listDataShards(map).stream()
-            .filter(
-                other ->
-                    other.getId() < shard.getId()
-                        && other.getTargetNodeIds(0) == shard.getTargetNodeIds(0))
-            .count();
+  /** Returns the placement of each group, by its ID. */
+  static List<GroupPlacement> toPlacements(ClusterMap map) {
+    List<Integer> possibleHosts = listPossibleHosts(map);
+    int[] shardCountsByLeader = new int[map.getNodesCount() + 1];
+    List<GroupPlacement> placements = new ArrayList<>();
+    for (ClusterShard shard : map.getShardsList()) {
+      int earlierShardCount =
+          shard.getId() == METADATA_GROUP_ID ? 0 : shardCountsByLeader[shard.getTargetNodeIds(0)]++;
+      placements.add(toPlacement(shard, possibleHosts, earlierShardCount));
+    }
+    return placements;
+  }
+
+  private static GroupPlacement toPlacement(
+      ClusterShard shard, List<Integer> possibleHosts, int earlierShardCount) {
     return GroupPlacement.newBuilder()
         .setConfiguration(
             GroupConfiguration.newBuilder()
@@ -171,8 +178,8 @@ public final class ClusterMaps {
         .addAllTargetNodeIds(shard.getTargetNodeIdsList())
         .setTargetVersion(shard.getTargetVersion())
         .setHasHadLeader(shard.getHasHadLeader())
-        .addAllClusterNodeIds(listPossibleHosts(map))
-        .setTransferDelayMillis((int) earlierShardCount * TRANSFER_INTERVAL_MILLIS)
+        .addAllClusterNodeIds(possibleHosts)
+        .setTransferDelayMillis(earlierShardCount * TRANSFER_INTERVAL_MILLIS)
         .build();
   }
 }

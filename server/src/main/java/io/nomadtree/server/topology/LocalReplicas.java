@@ -9,6 +9,7 @@ import io.nomadtree.server.runtime.Scheduler;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -75,7 +76,7 @@ final class LocalReplicas {
   }
 
   /** {@code map} must be durable, so that a restart does not undo the reason for a deletion. */
-  void reconcile(ClusterMap map) {
+  void reconcile(ClusterMap map, List<GroupPlacement> placements) {
     for (ClusterShard shard : map.getShardsList()) {
       GroupReplica replica = replicasByGroupId.get(shard.getId());
       boolean isHost = shard.getHostNodeIdsList().contains(node.getId());
@@ -84,12 +85,12 @@ final class LocalReplicas {
         boolean canStart = shard.getParentShardId() == 0 || forkedGroupIds.contains(shard.getId());
         if (!deletingGroupIds.contains(shard.getId())
             && (storedGroupIds.remove(shard.getId()) || (isHost && canStart))) {
-          start(map, shard);
+          start(shard.getId(), placements.get(shard.getId()));
         }
       } else if (!isHost && isAsCurrentAs(shard, replica)) {
         delete(shard.getId());
       } else {
-        GroupPlacement placement = ClusterMaps.toPlacement(map, shard);
+        GroupPlacement placement = placements.get(shard.getId());
         if (!placement.equals(placementsByGroupId.put(shard.getId(), placement))) {
           replica.getLog().setPlacement(placement);
         }
@@ -104,14 +105,12 @@ final class LocalReplicas {
     return known != null && shard.getConfigurationVersion() >= known.getVersion();
   }
 
-  private void start(ClusterMap map, ClusterShard shard) {
-    int groupId = shard.getId();
+  private void start(int groupId, GroupPlacement placement) {
     Scheduler scheduler =
         schedulersByGroupId.computeIfAbsent(
             groupId, _ -> node.environment().createScheduler("shard-" + groupId));
     GroupReplica replica =
         factory.apply(new GroupReplica.Context(node.getId(), groupId, scheduler, forkListener));
-    GroupPlacement placement = ClusterMaps.toPlacement(map, shard);
     replica.start(node.replication(), placement);
     placementsByGroupId.put(groupId, placement);
     replicasByGroupId.put(groupId, replica);

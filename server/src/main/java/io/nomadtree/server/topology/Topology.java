@@ -51,6 +51,7 @@ public final class Topology {
   private final ShardRouter router;
   private final CompletableFuture<LocalReplicas> replicas = new CompletableFuture<>();
   private volatile ClusterMap map;
+  private volatile List<GroupPlacement> placements;
   private volatile boolean isStopped;
   private long tickCount;
 
@@ -69,6 +70,7 @@ public final class Topology {
     scheduler = node.environment().createScheduler("topology");
     store = MapStore.open(node.storage(), node.foundingMap());
     map = store.getMap();
+    placements = ClusterMaps.toPlacements(map);
     ClusterVersions.checkSupported(map, node.self());
     isFounded = node.foundsCluster() || !node.replication().listStoredGroupIds().isEmpty();
     if (store.hasRemovalNotice()) {
@@ -103,10 +105,8 @@ public final class Topology {
   }
 
   private GroupPlacement findPlacement(int groupId) {
-    ClusterMap latest = map;
-    return groupId < latest.getShardsCount()
-        ? ClusterMaps.toPlacement(latest, latest.getShards(groupId))
-        : GroupPlacement.getDefaultInstance();
+    List<GroupPlacement> latest = placements;
+    return groupId < latest.size() ? latest.get(groupId) : GroupPlacement.getDefaultInstance();
   }
 
   /** Starts the replicas of the founding map. It has no effect on a node that has a later one. */
@@ -239,6 +239,7 @@ public final class Topology {
       ClusterVersions.checkSupported(committed, node.self());
       router.updateShardMap(ClusterMaps.toShardMap(committed));
       announce(committed);
+      placements = ClusterMaps.toPlacements(committed);
       map = committed;
       reconcileReplicas(replicas.join());
     }
@@ -262,7 +263,7 @@ public final class Topology {
     if (store.hasRemovalNotice()
         ? ClusterMaps.getNode(map, node.getId()).getState() == ClusterNode.State.REMOVED
         : isFounded || map.getVersion() > 0) {
-      local.reconcile(map);
+      local.reconcile(map, placements);
     }
   }
 
