@@ -23,6 +23,9 @@ An accrual detector, which adapts to a peer's past gaps, would give a flapping n
 They now take turns by log and rank. A replica yields only once, or a member that can send but not receive would hold the others back for ever.
 And the turn first used the election timer, which MicroRaft's next tick replaced: 1 of 20 seeds then took 266 ms instead of under 100.
 
+A replica first shared another's suspicion after 200 ms of silence. But a quiet leader that is healthy can be silent for 260 ms, so a member that kept asking for pre-votes deposed it.
+The leader must now also have missed a ping.
+
 ## The device
 
 | Option | Judgment |

@@ -119,6 +119,9 @@ final class ElectionGuard {
       failedNodeId = 0;
       return true;
     }
+    if (senderNodeId == failedNodeId) {
+      return true;
+    }
     BaseLogEntry lastEntry = node.state().log().lastLogOrSnapshotEntry();
     LogPosition ownLast = LogPositions.of(lastEntry.getTerm(), lastEntry.getIndex());
     LogPosition senderLast = message.getRequestPreVote().getLast();

@@ -17,8 +17,8 @@ final class FailureDetector {
   /** Above the period of the heartbeats, so that a node that sends them gets no ping. */
   private static final long PING_DELAY_MILLIS = 150;
 
-  /** Another member's suspicion is shared after this silence. */
-  private static final long CONFIRMATION_MILLIS = 200;
+  /** Another member's suspicion is shared after this silence, if a ping is overdue too. */
+  private static final long CONFIRMATION_MILLIS = 300;
 
   private static final long WATCH_MILLIS = 200;
 
@@ -40,6 +40,8 @@ final class FailureDetector {
     volatile long silentSinceMillis;
 
     volatile long lastInterestMillis;
+    volatile boolean isPinged;
+    volatile boolean isPingOverdue;
     volatile boolean isSuspected;
   }
 
@@ -59,6 +61,8 @@ final class FailureDetector {
     Peer peer = peersByNodeId.get(senderNodeId);
     if (peer != null) {
       peer.silentSinceMillis = environment.getMonotonicMillis();
+      peer.isPinged = false;
+      peer.isPingOverdue = false;
       peer.isSuspected = false;
     }
   }
@@ -81,6 +85,7 @@ final class FailureDetector {
   boolean confirmsSuspicion(int nodeId) {
     Peer peer = peersByNodeId.get(nodeId);
     return peer != null
+        && peer.isPingOverdue
         && environment.getMonotonicMillis() - peer.silentSinceMillis >= CONFIRMATION_MILLIS;
   }
 
@@ -105,7 +110,9 @@ final class FailureDetector {
             peer.silentSinceMillis = Math.min(nowMillis, peer.silentSinceMillis + stallMillis);
           }
           long silentMillis = nowMillis - peer.silentSinceMillis;
-          if (silentMillis >= PING_DELAY_MILLIS) {
+          peer.isPingOverdue = peer.isPinged;
+          peer.isPinged = silentMillis >= PING_DELAY_MILLIS;
+          if (peer.isPinged) {
             pingSender.accept(nodeId);
           }
           // A message that races with this assignment is corrected by the next tick.

@@ -164,6 +164,21 @@ class FailoverTest {
     assertThat(cluster.getReplica(1).getLeaderTerm()).isEqualTo(term);
   }
 
+  /** Without its preferred leader the group is never idle, and its heartbeats are rare. */
+  @Test
+  void keepsAQuietLeaderWhileAMemberKeepsAskingForPreVotes() {
+    long term = cluster.awaitLeader().getLeaderTerm();
+    simulation.getNode(1).pause();
+    CheckedReplica leader = cluster.awaitLeaderAfter(term);
+    term = leader.getLeaderTerm();
+    simulation.getNetwork().block(leader.getNodeId(), 1);
+    simulation.getNode(1).resume();
+
+    simulation.runFor(120_000);
+
+    assertThat(leader.getLeaderTerm()).isEqualTo(term);
+  }
+
   @Test
   void keepsALeaderWhoseSchedulerIsBusyForOverASecond() {
     long term = cluster.awaitLeader().getLeaderTerm();
