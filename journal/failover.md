@@ -17,7 +17,8 @@ A paused leader cost the slowest sync 3.3 s. Reading a sync's path showed five w
 A lower timeout for each group was not tried: a shard's scheduler is busy for over 400 ms in a large commit, and its heartbeats wait there. A ping is answered by the thread
 that polls the sockets, so only a whole process looks failed. Pings go out only after 150 ms of silence, so they add no message to a healthy cluster.
 
-An accrual detector, which adapts to a peer's past gaps, would give a flapping node ever longer timeouts. This one adapts only to its own stalls, as Lifeguard does.
+An accrual detector, which adapts to a peer's past gaps, would give a flapping node ever longer timeouts. This one adapts only to its own stalls, as Lifeguard does,
+and to how long its threads wait for a core. The latter was added after tests had failed at a load average of 170; that false suspicions caused this is an inference.
 
 **Wrong guesses.** That an election could simply start at the hint. The ticks' phases had kept the two followers apart, and a closed connection reaches both at once.
 They now take turns by log and rank. A replica yields only once, or a member that can send but not receive would hold the others back for ever.

@@ -209,7 +209,11 @@ test("syncs at the leader of its home shard after a restart", async () => {
   await (await openRep({}, storage)).close();
   const hosts = new Set<string>();
   const recordHost: typeof fetch = (input, init) => {
-    hosts.add(new URL(input instanceof Request ? input.url : input).host);
+    const url = new URL(input instanceof Request ? input.url : input);
+    // A slow sync also asks another node whether its own has failed.
+    if (url.pathname !== "/peer-failure") {
+      hosts.add(url.host);
+    }
     return fetch(input, init);
   };
 

@@ -32,6 +32,11 @@ final class FailureDetector {
   private static final long MAX_EXTENSION_MILLIS =
       RaftTimers.HEARTBEAT_TIMEOUT_MILLIS - TIMEOUT_MILLIS;
 
+  /** A longer wait for a core means an overloaded host, where a collection can take seconds. */
+  private static final long MAX_HEALTHY_WAKE_UP_MICROS = 400;
+
+  private static final long EXTENSION_MILLIS_PER_WAKE_UP_MILLI = 500;
+
   /** For each tick. The extension halves in about 3.5 s. */
   private static final double EXTENSION_DECAY = 0.98;
 
@@ -50,6 +55,9 @@ final class FailureDetector {
   private final Map<Integer, Peer> peersByNodeId = new ConcurrentSkipListMap<>();
   private long lastTickMillis;
   private double extensionMillis;
+
+  /** The part of the extension that is due to waits for a core. */
+  private volatile double overloadMillis;
 
   FailureDetector(Environment environment, IntConsumer pingSender) {
     this.environment = environment;
@@ -86,7 +94,8 @@ final class FailureDetector {
     Peer peer = peersByNodeId.get(nodeId);
     return peer != null
         && peer.isPingOverdue
-        && environment.getMonotonicMillis() - peer.silentSinceMillis >= CONFIRMATION_MILLIS;
+        && environment.getMonotonicMillis() - peer.silentSinceMillis
+            >= CONFIRMATION_MILLIS + overloadMillis;
   }
 
   /** Call it once in each heartbeat period. */
@@ -94,10 +103,10 @@ final class FailureDetector {
     long nowMillis = environment.getMonotonicMillis();
     long stallMillis = Math.max(0, nowMillis - lastTickMillis - MAX_TICK_MILLIS);
     lastTickMillis = nowMillis;
-    extensionMillis =
-        Math.max(
-            EXTENSION_DECAY * extensionMillis,
-            (double) Math.min(2 * stallMillis, MAX_EXTENSION_MILLIS));
+    long excessMicros = environment.getWakeUpMicros() - MAX_HEALTHY_WAKE_UP_MICROS;
+    overloadMillis =
+        updateExtension(overloadMillis, excessMicros * EXTENSION_MILLIS_PER_WAKE_UP_MILLI / 1000);
+    extensionMillis = Math.max(overloadMillis, updateExtension(extensionMillis, 2 * stallMillis));
     peersByNodeId
         .values()
         .removeIf(
@@ -119,5 +128,10 @@ final class FailureDetector {
           peer.isSuspected =
               silentMillis >= TIMEOUT_MILLIS + (peer.isSuspected ? 0 : extensionMillis);
         });
+  }
+
+  private static double updateExtension(double previousMillis, long neededMillis) {
+    return Math.max(
+        EXTENSION_DECAY * previousMillis, (double) Math.min(neededMillis, MAX_EXTENSION_MILLIS));
   }
 }

@@ -207,6 +207,20 @@ class FailoverTest {
   }
 
   @Test
+  void keepsItsLeaderThroughLongerStallsOnOverloadedHosts() {
+    long term = cluster.awaitLeader().getLeaderTerm();
+    simulation.getNodes().forEach(node -> node.getProcess().setWakeUpMicros(4000));
+    simulation.runFor(1000);
+
+    simulation.getNode(1).pause();
+    simulation.runFor(1400);
+    simulation.getNode(1).resume();
+    simulation.runFor(500);
+
+    assertThat(cluster.getReplica(1).getLeaderTerm()).isEqualTo(term);
+  }
+
+  @Test
   void reportsAWatchedPeerThatIsPausedUntilItResumes() {
     cluster.awaitLeader();
     RaftReplication watcher = cluster.getReplication(2);
