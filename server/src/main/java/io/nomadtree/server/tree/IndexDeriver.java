@@ -47,7 +47,7 @@ final class IndexDeriver {
             }));
   }
 
-  /** As {@link #extendTail}, for a new segment. Its blocks point to their records. */
+  /** As {@link #extendTail}, for a new segment. Blocks and large values point to their records. */
   static SortedEntries deriveSegment(
       List<EncodedWrite> records, IntFunction<List<RangeCursor>> segments) {
     return SortedEntries.EMPTY.addAll(
@@ -58,7 +58,7 @@ final class IndexDeriver {
                 IndexCursor.merge(
                     write.needsPreviousValue()
                         ? segments.apply(Fingerprints.ofModifiedBlock(write.getCell().node()))
-                        : List.of())));
+                        : List.of())).stream().map(VersionPointers::shortenEntry).toList());
   }
 
   /**

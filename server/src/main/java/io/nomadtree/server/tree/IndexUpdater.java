@@ -72,13 +72,13 @@ final class IndexUpdater {
             ? Math.min(horizon, segments.get(endIndex++).getThrough())
             : isIndexed ? Math.min(horizon, head.getIndexedThrough()) : horizon;
     try (var cursor = new RecordCursor(cache.store, placementKey, from)) {
-      RecordPruner pruner = new RecordPruner(cache.store, update, limits);
+      RecordPruner pruner = new RecordPruner(cache.store, update, limits, this::openIndex, from);
       List<EncodedWrite> records = cursor.takeCommits(end, pruner::addRecord);
       long through = cursor.peekTimestamp() > end ? end : records.getLast().getTimestamp();
       if (!isIndexed) {
         foldRecords(records, through, cursor);
       }
-      pruner.prune(this::openIndex, from, through);
+      pruner.prune(through);
       head.setPrunedThrough(through).setNeedsSweep(head.getNeedsSweep() || pruner.hasEnding());
       update.setChangesIndex(true);
       if (through == end && through >= head.getLastPrunableWrite()) {
@@ -124,7 +124,7 @@ final class IndexUpdater {
   }
 
   private boolean hasSweptEntry(StoredSegment segment, DeletionSweeper sweeper) {
-    RangeCursor entries = cache.segments.openCursor(placementKey, segment, false);
+    RangeCursor entries = cache.segments.openCursor(placementKey, segment, true);
     for (entries.seek(ANY_KEY); entries.isWithin(ANY_KEY); entries.next()) {
       if (sweeper.isDeletedVersion(entries.getKey()) || sweeper.isFormerEdge(entries.getKey())) {
         return true;
@@ -274,7 +274,7 @@ final class IndexUpdater {
     List<RangeCursor> parts = new ArrayList<>(List.of(newest.openCursor()));
     older
         .reversed()
-        .forEach(segment -> parts.add(cache.segments.openCursor(placementKey, segment, false)));
+        .forEach(segment -> parts.add(cache.segments.openCursor(placementKey, segment, true)));
     RangeCursor entries = IndexCursor.merge(parts);
     entries.seek(ANY_KEY);
     return entries;

@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
  * later records, which are derived when a read needs them. For one thread at a time.
  */
 final class PartitionIndex {
-  /** Deriving more could exhaust the heap. Only a restore or a rewrite leaves such a tail. */
-  private static final int MAX_DERIVED_BYTES = 32 << 20;
+  /** Deriving more could exhaust the heap. A fold soon shortens such a tail. */
+  private static final int MAX_DERIVED_BYTES = 16 << 20;
 
   /** The entries of at least the first {@code recordCount} of a head's recent records. */
   private record Tail(SortedEntries entries, long recordCount) {}

@@ -1,5 +1,7 @@
 package io.nomadtree.server.tree;
 
+import java.util.List;
+import java.util.ArrayList;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.nomadtree.core.FieldRules;
@@ -32,13 +34,27 @@ final class RecordPruner {
   private final KeyValueStore store;
   private final PartitionUpdate.Builder update;
   private final TreeLimits limits;
-  private final Map<ChangeLog.Position, EncodedWrite> records = new LinkedHashMap<>();
+  private final IntFunction<RangeCursor> indexOpener;
+  private final long from;
+  private final List<EncodedWrite> records = new ArrayList<>();
+
+  /** The records before the range that have replaced writes. They can be large. */
+  private final Set<ChangeLog.Position> earlierPositions = new LinkedHashSet<>();
+
   private final Set<Cell> cells = new LinkedHashSet<>();
   private final Map<Cell, EncodedVersion> lastVersions = new HashMap<>();
   private long byteCount;
   private boolean hasEnding;
 
-  RecordPruner(KeyValueStore store, PartitionUpdate.Builder update, TreeLimits limits) {
+  /**
+   * Prunes a range that begins after the commit at {@code from}.
+   *
+   * @param indexOpener opens the index entries with a fingerprint. By the call of {@link #prune}, it
+   *     has those of the range too
+   */
+  RecordPruner(KeyValueStore store, PartitionUpdate.Builder update, TreeLimits limits, IntFunction<RangeCursor> indexOpener, long from) {
+    this.indexOpener = indexOpener;
+    this.from = from;
     this.store = store;
     this.update = update;
     this.limits = limits;
@@ -49,8 +65,8 @@ final class RecordPruner {
    */
   boolean addRecord(EncodedWrite record) {
     if (record.hasFields()) {
-      records.put(record.getPosition(), record);
-      record.forEachField(write -> cells.add(write.getCell()));
+      records.add(record);
+      record.forEachField(write -> addCell(write.getCell()));
     }
     hasEnding |= record.hasEnding();
     byteCount += record.getSerialized().size();
@@ -62,27 +78,32 @@ final class RecordPruner {
     return hasEnding;
   }
 
-  /**
-   * Adds the changed records of the range {@code (from, through]} to the update.
-   *
-   * @param indexOpener opens the index entries with a fingerprint, up to {@code through} at least
-   */
-  void prune(IntFunction<RangeCursor> indexOpener, long from, long through) {
-    for (Cell cell : cells) {
-      RangeCursor index = indexOpener.apply(Fingerprints.ofModifiedBlock(cell.node()));
-      lastVersions.put(cell, Objects.requireNonNull(findVersion(index, cell, through)));
-      EncodedVersion previous = findVersion(index, cell, from);
-      if (previous != null) {
-        records.computeIfAbsent(
-            previous.getRecordPosition(),
-            position -> ChangeLog.loadRecord(store, update.getPlacementKey(), position));
-      }
+  /** Adds the changed records of the range, which ends with {@code through}, to the update. */
+  void prune(long through) {
+    cells.forEach(cell -> lastVersions.put(cell, Objects.requireNonNull(findVersion(cell, through))));
+    for (ChangeLog.Position position : earlierPositions) {
+      rewriteRecord(Objects.requireNonNull(loadRecord(position)));
     }
-    records.values().forEach(this::rewriteRecord);
+    records.forEach(this::rewriteRecord);
   }
 
-  private static @Nullable EncodedVersion findVersion(
-      RangeCursor index, Cell cell, long timestamp) {
+  private void addCell(Cell cell) {
+    EncodedVersion previous = cells.add(cell) && from > 0 ? findVersion(cell, from) : null;
+    if (previous != null && !earlierPositions.contains(previous.getRecordPosition())) {
+      EncodedWrite record = loadRecord(previous.getRecordPosition());
+      if (record != null) {
+        earlierPositions.add(record.getPosition());
+        byteCount += record.getSerialized().size();
+      }
+    }
+  }
+
+  private @Nullable EncodedWrite loadRecord(ChangeLog.Position position) {
+    return ChangeLog.loadRecord(store, update.getPlacementKey(), position);
+  }
+
+  private @Nullable EncodedVersion findVersion(Cell cell, long timestamp) {
+    RangeCursor index = indexOpener.apply(Fingerprints.ofModifiedBlock(cell.node()));
     byte[] prefix = TreeKeys.createVersionsPrefix(cell);
     index.seek(TreeKeys.getVersionBound(prefix, timestamp));
     return index.isWithin(prefix)

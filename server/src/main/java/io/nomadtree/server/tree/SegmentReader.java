@@ -56,7 +56,7 @@ final class SegmentReader {
     List<RangeCursor> cursors = new ArrayList<>(2);
     for (StoredSegment segment : segments.reversed()) {
       if (mayContain(placementKey, segment, fingerprint)) {
-        cursors.add(openCursor(placementKey, segment, true));
+        cursors.add(openCursor(placementKey, segment, false));
       }
     }
     return cursors;
@@ -72,11 +72,15 @@ final class SegmentReader {
     return formerEdges;
   }
 
-  /** The cursor need not be closed. Its moves can throw {@link DeletedSegmentException}. */
-  RangeCursor openCursor(long placementKey, StoredSegment segment, boolean fillsCache) {
+  /**
+   * The cursor need not be closed. Its moves can throw {@link DeletedSegmentException}.
+   *
+   * @param isMerging whether it returns pointers as they are, and adds no page to the cache
+   */
+  RangeCursor openCursor(long placementKey, StoredSegment segment, boolean isMerging) {
     return segment.getPageCount() == 0
         ? SortedEntries.EMPTY.openCursor()
-        : RangeCursor.of(new SegmentCursor(placementKey, segment, fillsCache));
+        : RangeCursor.of(new SegmentCursor(placementKey, segment, isMerging));
   }
 
   private @Nullable SegmentDirectory findDirectory(long placementKey, StoredSegment segment) {
@@ -101,16 +105,16 @@ final class SegmentReader {
   private final class SegmentCursor implements KeyValueStore.Cursor {
     private final long placementKey;
     private final StoredSegment segment;
-    private final boolean fillsCache;
+    private final boolean isMerging;
     private @Nullable SegmentPage page;
     private int pageIndex;
     private int entryIndex;
     private byte @Nullable [] key;
 
-    SegmentCursor(long placementKey, StoredSegment segment, boolean fillsCache) {
+    SegmentCursor(long placementKey, StoredSegment segment, boolean isMerging) {
       this.placementKey = placementKey;
       this.segment = segment;
-      this.fillsCache = fillsCache;
+      this.isMerging = isMerging;
     }
 
     @Override
@@ -139,7 +143,8 @@ final class SegmentReader {
 
     @Override
     public byte[] getValue() {
-      return Objects.requireNonNull(page).copyValue(entryIndex);
+      byte[] value = Objects.requireNonNull(page).copyValue(entryIndex);
+ return isMerging ? value : VersionPointers.resolveValue(store, Objects.requireNonNull(key), value);
     }
 
     @Override
@@ -169,7 +174,7 @@ final class SegmentReader {
           throw new DeletedSegmentException(placementKey, segment.getId());
         }
         loaded = new SegmentPage(stored);
-        if (fillsCache) {
+        if (!isMerging) {
           caches.putIndexPart(pageKey, loaded, loaded.getHeapBytes());
         }
       }

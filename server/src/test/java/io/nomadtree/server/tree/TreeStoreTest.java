@@ -2,6 +2,11 @@ package io.nomadtree.server.tree;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.HexFormat;
+import java.util.ArrayList;
+import io.nomadtree.protocol.Value;
+import io.nomadtree.server.proto.FieldWrite;
+import java.util.Random;
 import com.google.protobuf.ByteString;
 import com.sun.management.ThreadMXBean;
 import io.nomadtree.core.NodeId;
@@ -373,6 +378,30 @@ class TreeStoreTest {
 
     assertThat(Stream.of(account, order).map(tree.openReader()::isOnlyTop))
         .containsExactly(false, false);
+  }
+
+  @Test
+  void largeValueIsStoredOnceAndItsRemovalIsPrunedInSteps() {
+    Random random = new Random(1);
+    List<Value> photos = new ArrayList<>();
+    for (int index = 0; index < 40; index++) {
+      PartitionWrite.Builder record = TreeFixture.createRecord(0, index + 1);
+      FieldWrite.Builder write = TreeFixture.addField(record, new Cell(NodeId.ROOT, "photo" + index % 20), OperationKind.SET, 0);
+      if (index < 20) {
+        byte[] content = new byte[500_000];
+        random.nextBytes(content);
+        photos.add(Values.ofText(HexFormat.of().formatHex(content)));
+        write.setOperand(photos.getLast());
+      }
+      tree.apply(record);
+    }
+    tree.prune(20);
+    assertThat(store.estimateBytes(KeySpace.SEGMENTS.getPrefix(), KeySpace.LAYOUT.getPrefix())).isLessThan(10_000);
+    assertThat(tree.openReader().readValue(new Cell(NodeId.ROOT, "photo7"), 20)).isEqualTo(photos.get(7));
+
+    assertThat(tree.prune(40)).isGreaterThanOrEqualTo(4);
+
+    assertThat(tree.listKeys(KeySpace.RECORDS)).hasSize(20);
   }
 
   @Test
