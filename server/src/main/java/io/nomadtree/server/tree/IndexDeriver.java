@@ -52,13 +52,16 @@ final class IndexDeriver {
       List<EncodedWrite> records, IntFunction<List<RangeCursor>> segments) {
     return SortedEntries.EMPTY.addAll(
         deriveEntries(
-            records,
-            EncodedBlockWrite::encodePointer,
-            write ->
-                IndexCursor.merge(
-                    write.needsPreviousValue()
-                        ? segments.apply(Fingerprints.ofModifiedBlock(write.getCell().node()))
-                        : List.of())).stream().map(VersionPointers::shortenEntry).toList());
+                records,
+                EncodedBlockWrite::encodePointer,
+                write ->
+                    IndexCursor.merge(
+                        write.needsPreviousValue()
+                            ? segments.apply(Fingerprints.ofModifiedBlock(write.getCell().node()))
+                            : List.of()))
+            .stream()
+            .map(VersionPointers::shortenEntry)
+            .toList());
   }
 
   /**

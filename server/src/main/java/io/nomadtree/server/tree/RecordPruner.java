@@ -1,7 +1,5 @@
 package io.nomadtree.server.tree;
 
-import java.util.List;
-import java.util.ArrayList;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.nomadtree.core.FieldRules;
@@ -13,9 +11,10 @@ import io.nomadtree.server.proto.PartitionWrite;
 import io.nomadtree.server.storage.KeyValueStore;
 import io.nomadtree.server.storage.Messages;
 import io.nomadtree.server.storage.RangeCursor;
+import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -49,10 +48,15 @@ final class RecordPruner {
   /**
    * Prunes a range that begins after the commit at {@code from}.
    *
-   * @param indexOpener opens the index entries with a fingerprint. By the call of {@link #prune}, it
-   *     has those of the range too
+   * @param indexOpener opens the index entries with a fingerprint. By the call of {@link #prune},
+   *     it has those of the range too
    */
-  RecordPruner(KeyValueStore store, PartitionUpdate.Builder update, TreeLimits limits, IntFunction<RangeCursor> indexOpener, long from) {
+  RecordPruner(
+      KeyValueStore store,
+      PartitionUpdate.Builder update,
+      TreeLimits limits,
+      IntFunction<RangeCursor> indexOpener,
+      long from) {
     this.indexOpener = indexOpener;
     this.from = from;
     this.store = store;
@@ -80,7 +84,8 @@ final class RecordPruner {
 
   /** Adds the changed records of the range, which ends with {@code through}, to the update. */
   void prune(long through) {
-    cells.forEach(cell -> lastVersions.put(cell, Objects.requireNonNull(findVersion(cell, through))));
+    cells.forEach(
+        cell -> lastVersions.put(cell, Objects.requireNonNull(findVersion(cell, through))));
     for (ChangeLog.Position position : earlierPositions) {
       rewriteRecord(Objects.requireNonNull(loadRecord(position)));
     }

@@ -144,7 +144,9 @@ final class SegmentReader {
     @Override
     public byte[] getValue() {
       byte[] value = Objects.requireNonNull(page).copyValue(entryIndex);
- return isMerging ? value : VersionPointers.resolveValue(store, Objects.requireNonNull(key), value);
+      return isMerging
+          ? value
+          : VersionPointers.resolveValue(store, Objects.requireNonNull(key), value);
     }
 
     @Override

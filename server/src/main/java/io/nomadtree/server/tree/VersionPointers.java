@@ -1,16 +1,15 @@
 package io.nomadtree.server.tree;
 
-
 import com.google.protobuf.ByteString;
-import io.nomadtree.server.storage.KeyValueStore;
-import io.nomadtree.server.proto.PartitionWrite;
-import io.nomadtree.server.storage.SortedEntries;
-import io.nomadtree.server.storage.Messages;
 import com.google.protobuf.UnsafeByteOperations;
 import io.nomadtree.core.FieldRules;
-import java.util.Arrays;
-import io.nomadtree.server.proto.StoredFieldVersion;
 import io.nomadtree.core.codec.WireReader;
+import io.nomadtree.server.proto.PartitionWrite;
+import io.nomadtree.server.proto.StoredFieldVersion;
+import io.nomadtree.server.storage.KeyValueStore;
+import io.nomadtree.server.storage.Messages;
+import io.nomadtree.server.storage.SortedEntries;
+import java.util.Arrays;
 
 /** Keeps large values out of segments: such a field version points to its record instead. */
 final class VersionPointers {
@@ -22,7 +21,9 @@ final class VersionPointers {
 
   private VersionPointers() {}
 
-  /** Returns {@code entry}, or a pointer in its place. No record has the result of a relative write. */
+  /**
+   * Returns {@code entry}, or a pointer in its place. No record has the result of a relative write.
+   */
   static SortedEntries.Entry shortenEntry(SortedEntries.Entry entry) {
     if (entry.value().size() <= MAX_INLINE_BYTES || !TreeKeys.isFieldKey(entry.key())) {
       return entry;
@@ -31,7 +32,8 @@ final class VersionPointers {
     return FieldRules.isRelative(version.getWriter().getKind())
         ? entry
         : new SortedEntries.Entry(
-            entry.key(), POINTER_PREFIX.concat(version.toBuilder().clearValue().build().toByteString()));
+            entry.key(),
+            POINTER_PREFIX.concat(version.toBuilder().clearValue().build().toByteString()));
   }
 
   /**
@@ -47,7 +49,8 @@ final class VersionPointers {
         ChangeLog.loadRecord(store, TreeKeys.getPlacementKey(key), pointer.getRecordPosition());
     if (record != null) {
       Cell cell = TreeKeys.getCell(key);
-      for (WireReader item = record.openItems(); item.findField(PartitionWrite.FIELDS_FIELD_NUMBER); ) {
+      for (WireReader item = record.openItems();
+          item.findField(PartitionWrite.FIELDS_FIELD_NUMBER); ) {
         EncodedFieldWrite write = new EncodedFieldWrite(record, item);
         if (pointer.compareTo(write) == 0 && write.getCell().equals(cell)) {
           return write.encodeVersion(null).toByteArray();

@@ -2,24 +2,24 @@ package io.nomadtree.server.tree;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.HexFormat;
-import java.util.ArrayList;
-import io.nomadtree.protocol.Value;
-import io.nomadtree.server.proto.FieldWrite;
-import java.util.Random;
 import com.google.protobuf.ByteString;
 import com.sun.management.ThreadMXBean;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Values;
 import io.nomadtree.protocol.Field;
 import io.nomadtree.protocol.OperationKind;
+import io.nomadtree.protocol.Value;
+import io.nomadtree.server.proto.FieldWrite;
 import io.nomadtree.server.proto.PartitionWrite;
 import io.nomadtree.server.proto.ShardWrites;
 import io.nomadtree.server.simulation.MemoryStore;
 import io.nomadtree.server.storage.KeySpace;
 import io.nomadtree.server.storage.WriteBatch;
 import java.lang.management.ManagementFactory;
+import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -386,7 +386,9 @@ class TreeStoreTest {
     List<Value> photos = new ArrayList<>();
     for (int index = 0; index < 40; index++) {
       PartitionWrite.Builder record = TreeFixture.createRecord(0, index + 1);
-      FieldWrite.Builder write = TreeFixture.addField(record, new Cell(NodeId.ROOT, "photo" + index % 20), OperationKind.SET, 0);
+      FieldWrite.Builder write =
+          TreeFixture.addField(
+              record, new Cell(NodeId.ROOT, "photo" + index % 20), OperationKind.SET, 0);
       if (index < 20) {
         byte[] content = new byte[500_000];
         random.nextBytes(content);
@@ -396,8 +398,10 @@ class TreeStoreTest {
       tree.apply(record);
     }
     tree.prune(20);
-    assertThat(store.estimateBytes(KeySpace.SEGMENTS.getPrefix(), KeySpace.LAYOUT.getPrefix())).isLessThan(10_000);
-    assertThat(tree.openReader().readValue(new Cell(NodeId.ROOT, "photo7"), 20)).isEqualTo(photos.get(7));
+    assertThat(store.estimateBytes(KeySpace.SEGMENTS.getPrefix(), KeySpace.LAYOUT.getPrefix()))
+        .isLessThan(10_000);
+    assertThat(tree.openReader().readValue(new Cell(NodeId.ROOT, "photo7"), 20))
+        .isEqualTo(photos.get(7));
 
     assertThat(tree.prune(40)).isGreaterThanOrEqualTo(4);
 
