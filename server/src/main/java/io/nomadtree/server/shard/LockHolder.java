@@ -1,5 +1,6 @@
 package io.nomadtree.server.shard;
 
+import io.nomadtree.server.tree.NodeHistory;
 import io.nomadtree.server.proto.AttemptKey;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -11,7 +12,7 @@ import java.util.concurrent.CompletableFuture;
 final class LockHolder {
   final AttemptKey attempt;
 
-  /** The first proposal. No transaction of the attempt gets a lower timestamp. */
+  /** Issued with the first lock. No transaction of the attempt gets a lower timestamp. */
   final long token;
 
   final long grantedMillis;
@@ -27,6 +28,12 @@ final class LockHolder {
 
   /** The last round whose locks are known to be durable. */
   int confirmedRound;
+
+  /**
+   * The attempt commits above it. Until the first answer it is LATEST, because that answer's
+   * proposal will exceed each read that has arrived by then.
+   */
+  long lowestProposal = NodeHistory.LATEST;
 
   boolean hasExclusivePartition;
   boolean isFinishing;

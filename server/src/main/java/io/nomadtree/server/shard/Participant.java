@@ -43,6 +43,8 @@ public final class Participant {
             lockTable.grant(
                 round.getAttempt(), PackedLocks.decode(round.getLocks()), round::getToken);
         holder.confirmedRound = Math.max(holder.confirmedRound, round.getRound());
+        // An earlier leader can have answered.
+        holder.lowestProposal = holder.token;
         leadership.observe(round.getToken());
       }
     }
@@ -145,7 +147,9 @@ public final class Participant {
     }
     leases.addRunningLeases(holder, response);
     // It exceeds every commit that the facts name, and every lease that has ended.
-    return response.setProposal(leadership.issueTimestamp()).build();
+    long proposal = leadership.issueTimestamp();
+    holder.lowestProposal = Math.min(holder.lowestProposal, proposal);
+    return response.setProposal(proposal).build();
   }
 
   /** Applies or aborts an attempt of another shard, and completes once that is durable. */

@@ -32,7 +32,7 @@ public final class ReadGate {
 
   private static final long WAIT_TIMEOUT_MILLIS = 3000;
 
-  private record Blocker(long token, PartitionSet partitions) {}
+  private record Blocker(long lowestProposal, PartitionSet partitions) {}
 
   /** The permission to read at one timestamp. Immutable and thread-safe. */
   public static final class Admission {
@@ -56,7 +56,7 @@ public final class ReadGate {
       long lowest = NodeHistory.LATEST;
       for (Blocker blocker : blockers) {
         if (blocker.partitions.contains(placementKey)) {
-          lowest = Math.min(lowest, blocker.token);
+          lowest = Math.min(lowest, blocker.lowestProposal);
         }
       }
       return lowest;
@@ -112,7 +112,7 @@ public final class ReadGate {
     long readNumber = readCount++;
     List<LockHolder> awaitedHolders = new ArrayList<>(0);
     for (LockHolder holder : lockTable.getHolders()) {
-      if (holder.token <= timestamp && overlapsRead.test(holder)) {
+      if (holder.lowestProposal <= timestamp && overlapsRead.test(holder)) {
         CompletableFuture<Void> released = new CompletableFuture<>();
         holder.waitingReads.put(readNumber, released);
         awaitedHolders.add(holder);
@@ -187,8 +187,8 @@ public final class ReadGate {
   private List<Blocker> getBlockers(long timestamp) {
     List<Blocker> blockers = new ArrayList<>();
     for (LockHolder holder : lockTable.getHolders()) {
-      if (holder.token <= timestamp && !holder.writtenPartitions.isEmpty()) {
-        blockers.add(new Blocker(holder.token, holder.writtenPartitions));
+      if (holder.lowestProposal <= timestamp && !holder.writtenPartitions.isEmpty()) {
+        blockers.add(new Blocker(holder.lowestProposal, holder.writtenPartitions));
       }
     }
     return blockers;

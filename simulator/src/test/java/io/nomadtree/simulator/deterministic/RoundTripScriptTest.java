@@ -1,5 +1,8 @@
 package io.nomadtree.simulator.deterministic;
 
+import io.nomadtree.client.sync.SyncSession;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nomadtree.client.store.DeviceState;
@@ -15,9 +18,12 @@ import org.junit.jupiter.api.Test;
 /** The round trips of a sync under rules, with 80 ms of virtual time between any two nodes. */
 class RoundTripScriptTest extends ScriptedTestBase {
   private static final int ROUND_TRIP_MILLIS = 80;
+  private static final int SALE_INTERVAL_MILLIS = 40;
 
-  @Test
-  void usualSyncTakesFiveRoundTrips() {
+  /** The download waits for those other sales of the product that can commit below it. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 12})
+  void usualSyncTakesFiveRoundTrips(int sellerCount) {
     NodeId account = insertOnShard(2, insertOnShard(2, west));
     NodeId product = insertOnShard(3, insertOnShard(3, west));
     TransactionId setup = commit(office, tx -> tx.set(product, "stock", 1000));
@@ -36,6 +42,11 @@ class RoundTripScriptTest extends ScriptedTestBase {
     rep.getDevice().subscribe("/west");
     rep.pinToNode(2);
     sync(rep);
+    List<SimulatedDevice> sellers = new ArrayList<>();
+    while (sellers.size() < sellerCount) {
+      sellers.add(addDeviceOnShard(1));
+      sellers.getLast().pinToNode(1);
+    }
     simulation.runFor(100_000);
     simulation.getNetwork().setMinLatencyMillis(ROUND_TRIP_MILLIS / 2);
 
@@ -49,11 +60,19 @@ class RoundTripScriptTest extends ScriptedTestBase {
       long millis = 0;
       for (rep.startSync(0); rep.isSyncing(); millis++) {
         simulation.runFor(1);
+        if (millis % SALE_INTERVAL_MILLIS == 0) {
+          sellers.stream().filter(seller -> !seller.isSyncing()).limit(1).forEach(seller -> startSale(seller, product));
+        }
       }
       durations.add(millis);
     }
 
     long medianMillis = durations.stream().sorted().toList().get(durations.size() / 2);
     assertThat(medianMillis / ROUND_TRIP_MILLIS).as("of %s ms", durations).isEqualTo(5);
+  }
+
+  private static void startSale(SimulatedDevice seller, NodeId product) {
+    seller.getDevice().transact(tx -> tx.add(product, "stock", -1));
+    seller.startSync(SyncSession.Mode.UPLOAD_ONLY, 0);
   }
 }
