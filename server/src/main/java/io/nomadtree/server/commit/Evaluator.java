@@ -276,6 +276,7 @@ final class Evaluator {
       resolutions.evaluateResolve(other.operation().getResolve(), writer);
       return;
     }
+    tree.beginOperation();
     authorizer.beginOperation();
     try {
       guards.evaluateOperation(operation, writer);

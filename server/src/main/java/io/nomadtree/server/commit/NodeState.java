@@ -32,6 +32,9 @@ final class NodeState extends EntryTable.Entry implements Query {
   /** See {@link WorkingTree#assumeAbsent}. */
   boolean isAssumedAbsent;
 
+  /** The number of the last operation that was charged for the length of the history. */
+  int lastCountedOperation;
+
   NodeState(NodeId node, LockState partition) {
     super(node, "");
     this.partition = partition;

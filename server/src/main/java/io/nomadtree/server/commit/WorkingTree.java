@@ -46,6 +46,9 @@ final class WorkingTree implements TreeFacts {
   /** So many headers of a node do not count toward {@link CommitLimit#HEADER_READS}. */
   private static final int UNCOUNTED_HEADER_COUNT = 256;
 
+  /** An estimate. An operation asks for a history dozens of times, but seldom scans it. */
+  private static final long SCANS_PER_OPERATION = 2;
+
   private static final int HEADERS_PER_STEP = 64;
 
   /** So many listings of a node's children do not count toward {@link CommitLimit#CHILD_READS}. */
@@ -71,6 +74,7 @@ final class WorkingTree implements TreeFacts {
 
   private long headerReadCount;
   private long stepCount;
+  private int operationCount;
   private final Map<NodeId, Integer> listingCountsByParent = new HashMap<>();
   private long childReadCount;
 
@@ -101,6 +105,10 @@ final class WorkingTree implements TreeFacts {
   /** Counts the writes from {@code timestamp} on as those of the overlay. */
   void extendOverlay(long timestamp) {
     firstTimestamp = Math.min(firstTimestamp, timestamp);
+  }
+
+  void beginOperation() {
+    operationCount++;
   }
 
   OverlayIndex getOverlayIndex() {
@@ -171,6 +179,7 @@ final class WorkingTree implements TreeFacts {
       state.history = state.hasChunkNonce ? NodeHistory.EMPTY : history;
       state.initialFields = null;
       state.isAssumedAbsent = false;
+      state.lastCountedOperation = -1;
     }
   }
 
@@ -186,13 +195,16 @@ final class WorkingTree implements TreeFacts {
   @Override
   public NodeHistory getHistory(NodeId node) {
     stepCount++;
-    NodeHistory history = peekHistory(node);
+    NodeState state = getNode(node);
+    NodeHistory history = state.history;
     if (history == null) {
       requestHistory(node, Lock.READ);
       throw new MissingFact();
     }
-    if (history.headers().size() > UNCOUNTED_HEADER_COUNT) {
-      headerReadCount += history.headers().size() - UNCOUNTED_HEADER_COUNT;
+    if (history.headers().size() > UNCOUNTED_HEADER_COUNT
+        && state.lastCountedOperation != operationCount) {
+      state.lastCountedOperation = operationCount;
+      headerReadCount += SCANS_PER_OPERATION * (history.headers().size() - UNCOUNTED_HEADER_COUNT);
       CommitLimit.HEADER_READS.checkSize(headerReadCount);
     }
     return history;

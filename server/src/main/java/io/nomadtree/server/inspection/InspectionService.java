@@ -24,6 +24,7 @@ import io.nomadtree.server.proto.StoredRules;
 import io.nomadtree.server.proto.StoredTransaction;
 import io.nomadtree.server.proto.TransactionIdList;
 import io.nomadtree.server.rpc.ShardRouter;
+import io.nomadtree.server.rules.SourcePageCache;
 import io.nomadtree.server.rules.SourceReader;
 import io.nomadtree.server.runtime.MemoryAccount;
 import io.nomadtree.server.runtime.MemoryBudget;
@@ -62,6 +63,7 @@ public final class InspectionService {
   private final Notices notices;
   private final IdempotencySecret idempotencySecret;
   private final RetryLinkMigration retryLinks;
+  private final SourcePageCache sourcePages;
 
   public InspectionService(
       Leadership leadership,
@@ -71,6 +73,7 @@ public final class InspectionService {
       MemoryBudget budget,
       RetryLinkMigration retryLinks,
       Notices notices,
+      SourcePageCache sourcePages,
       BooleanSupplier awaitsRestore) {
     this.retryLinks = retryLinks;
     this.awaitsRestore = awaitsRestore;
@@ -82,6 +85,7 @@ public final class InspectionService {
     idempotencySecret = new IdempotencySecret(leadership);
     changes = new ChangePublisher(leadership, router);
     this.notices = notices;
+    this.sourcePages = sourcePages;
     notices.addLeader(leadership.getShardId(), changes);
   }
 
@@ -195,7 +199,7 @@ public final class InspectionService {
               .confirm()
               .thenApply(_ -> response.setRules(leadership.getState().getRules().getStored()));
       case SOURCES ->
-          SourceReader.readSources(leadership, gate, request.getSources())
+          SourceReader.readSources(leadership, gate, sourcePages, request.getSources())
               .thenApply(response::setSources);
       case DEVICES ->
           readLatest(

@@ -12,6 +12,7 @@ import io.nomadtree.server.proto.SourceQuery;
 import io.nomadtree.server.rpc.Futures;
 import io.nomadtree.server.rpc.ShardMap;
 import io.nomadtree.server.rpc.ShardRouter;
+import io.nomadtree.server.storage.Messages;
 import io.nomadtree.server.tree.Cell;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -53,6 +54,7 @@ public final class SourceCache {
   }
 
   private final ShardRouter router;
+  private final SourcePageCache pages = new SourcePageCache();
   private final Map<Long, Partition> partitions = new ConcurrentHashMap<>();
 
   private final Map<Integer, CompletableFuture<Void>> lastLoadsByShard = new ConcurrentHashMap<>();
@@ -69,6 +71,12 @@ public final class SourceCache {
 
   public void clear() {
     partitions.clear();
+    pages.clear();
+  }
+
+  /** Returns the cache for this node's answers to the loads of all nodes. */
+  public SourcePageCache getPages() {
+    return pages;
   }
 
   RuleTree.@Nullable Source find(NodeId node, String field, long timestamp) {
@@ -151,11 +159,10 @@ public final class SourceCache {
               for (int i = 0; i < query.getPartitionsCount(); i++) {
                 SourcePartition answer = response.getInspection().getSources().getPartitions(i);
                 Map<Cell, SourceVersion> versions = new HashMap<>();
-                for (SourceHistory history : answer.getHistoriesList()) {
-                  versions.put(
-                      new Cell(NodeId.of(history.getNode()), history.getField()),
-                      SourceVersion.decode(history));
+                for (ByteString page : answer.getNeighborPagesList()) {
+                  decodeHistories(Messages.parse(SourcePartition.parser(), page), versions);
                 }
+                decodeHistories(answer, versions);
                 install(query.getPartitions(i), answer, versions);
                 loaded.putAll(versions);
               }
@@ -165,6 +172,14 @@ public final class SourceCache {
                 results.put(key, Objects.requireNonNull(versions.findAt(key.timestamp)));
               }
             });
+  }
+
+  private static void decodeHistories(SourcePartition source, Map<Cell, SourceVersion> versions) {
+    for (SourceHistory history : source.getHistoriesList()) {
+      versions.put(
+          new Cell(NodeId.of(history.getNode()), history.getField()),
+          SourceVersion.decode(history));
+    }
   }
 
   private SourceQuery createQuery(List<Key> keys, long knownPast) {

@@ -1,5 +1,6 @@
 package io.nomadtree.server.rules;
 
+import com.google.protobuf.ByteString;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.server.proto.SourceAnswer;
 import io.nomadtree.server.proto.SourceHistory;
@@ -20,6 +21,7 @@ import io.nomadtree.server.tree.NodeHistory;
 import io.nomadtree.server.tree.TreeReader;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
@@ -28,7 +30,6 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.IntStream;
 
 /** Answers a {@link SourceQuery} on the shard that has the sources. It takes no lock. */
 public final class SourceReader {
@@ -57,7 +58,7 @@ public final class SourceReader {
 
   /** Call it on the shard's scheduler. */
   public static CompletableFuture<SourceAnswer> readSources(
-      Leadership leadership, ReadGate gate, SourceQuery query) {
+      Leadership leadership, ReadGate gate, SourcePageCache pages, SourceQuery query) {
     long[] partitions =
         query.getPartitionsList().stream()
             .mapToLong(SourcePartitionQuery::getPlacementKey)
@@ -77,6 +78,7 @@ public final class SourceReader {
                 answer.addPartitions(
                     readPartition(
                         leadership.getState(),
+                        pages,
                         partition,
                         Math.clamp(pending - 1, minimum, preferred),
                         answerBytes));
@@ -88,7 +90,11 @@ public final class SourceReader {
 
   /** Reads again if pruning can have removed a version meanwhile. */
   private static SourcePartition readPartition(
-      ShardState state, SourcePartitionQuery query, long finalThrough, AtomicLong answerBytes) {
+      ShardState state,
+      SourcePageCache pages,
+      SourcePartitionQuery query,
+      long finalThrough,
+      AtomicLong answerBytes) {
     while (true) {
       long horizon = state.getCounters().getHorizon();
       if (finalThrough < horizon) {
@@ -97,7 +103,11 @@ public final class SourceReader {
       }
       try (TreeReader reader = state.getTree().openReader()) {
         SourcePartition partition =
-            new SourceReader(reader, horizon, finalThrough, answerBytes).read(query);
+            new SourceReader(reader, horizon, finalThrough, answerBytes)
+                .read(
+                    query,
+                    pages,
+                    state.getTree().getChangeFilter().getWriteBound(query.getPlacementKey()));
         if (state.getCounters().getHorizon() == horizon) {
           return partition;
         }
@@ -105,7 +115,7 @@ public final class SourceReader {
     }
   }
 
-  private SourcePartition read(SourcePartitionQuery query) {
+  private SourcePartition read(SourcePartitionQuery query, SourcePageCache pages, long writeBound) {
     SourcePartition.Builder partition = SourcePartition.newBuilder().setFinalThrough(finalThrough);
     Set<NodeId> changed =
         query.getSince() == 0 || query.getSince() < horizon
@@ -125,14 +135,14 @@ public final class SourceReader {
       partition.addChangedNodes(node.toBytes());
       fields.forEach(field -> timestampsByCell.put(new Cell(node, field), List.of()));
     }
+    Set<Cell> pageStarts = new LinkedHashSet<>();
     for (SourceRead read : query.getReadsList()) {
       NodeId node = NodeId.of(read.getNode());
       timestampsByCell.put(new Cell(node, read.getField()), read.getTimestampsList());
       if (read.getIncludesNeighbors() && !node.isEnsured()) {
-        listNeighbors(node)
-            .forEach(
-                neighbor ->
-                    timestampsByCell.putIfAbsent(new Cell(neighbor, read.getField()), List.of()));
+        int firstOrdinal = node.ordinal() - Math.floorMod(node.ordinal(), NEIGHBOR_COUNT);
+        pageStarts.add(
+            new Cell(new NodeId(node.placementKey(), node.group(), firstOrdinal), read.getField()));
       }
     }
     long prefetchedBytes = 0;
@@ -145,15 +155,30 @@ public final class SourceReader {
         CommitLimit.FACTS.checkSize(answerBytes.addAndGet(history.getSerializedSize()));
       }
     }
+    for (Cell first : pageStarts) {
+      if (prefetchedBytes < MAX_PREFETCHED_BYTES) {
+        ByteString page = pages.getPage(first, finalThrough, writeBound, () -> readPage(first));
+        partition.addNeighborPages(page);
+        prefetchedBytes += page.size();
+        CommitLimit.FACTS.checkSize(answerBytes.addAndGet(page.size()));
+      }
+    }
     return partition.build();
   }
 
-  private List<NodeId> listNeighbors(NodeId node) {
-    int first = node.ordinal() - Math.floorMod(node.ordinal(), NEIGHBOR_COUNT);
-    return IntStream.range(0, NEIGHBOR_COUNT)
-        .mapToObj(offset -> new NodeId(node.placementKey(), node.group(), first + offset))
-        .filter(neighbor -> !reader.getHistory(neighbor).isEmpty())
-        .toList();
+  private ByteString readPage(Cell first) {
+    SourcePartition.Builder page = SourcePartition.newBuilder();
+    NodeId start = first.node();
+    int byteCount = 0;
+    for (int offset = 0; offset < NEIGHBOR_COUNT && byteCount < MAX_PREFETCHED_BYTES; offset++) {
+      NodeId node = new NodeId(start.placementKey(), start.group(), start.ordinal() + offset);
+      if (!reader.getHistory(node).isEmpty()) {
+        SourceHistory history = readHistory(new Cell(node, first.name()), List.of());
+        page.addHistories(history);
+        byteCount += history.getSerializedSize();
+      }
+    }
+    return page.build().toByteString();
   }
 
   /** Covers the time since the field's last few versions, and each of {@code timestamps}. */

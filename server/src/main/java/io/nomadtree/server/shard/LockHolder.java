@@ -1,7 +1,7 @@
 package io.nomadtree.server.shard;
 
-import io.nomadtree.server.tree.NodeHistory;
 import io.nomadtree.server.proto.AttemptKey;
+import io.nomadtree.server.tree.NodeHistory;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;

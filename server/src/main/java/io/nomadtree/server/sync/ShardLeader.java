@@ -146,6 +146,7 @@ final class ShardLeader {
             readMemory,
             retryLinks,
             shared.notices,
+            shared.sources.getPages(),
             backups::awaitsRestore);
     retries = new RetryService(leadership, router, shared.clock);
     indexes = new IndexService(leadership, gate, router, backups::awaitsRestore);

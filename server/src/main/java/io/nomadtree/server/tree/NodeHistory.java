@@ -81,12 +81,17 @@ public record NodeHistory(List<Header> headers, List<Header> forwardings) {
 
   private static @Nullable Header findAt(
       List<Header> versions, long timestamp, int operationIndex) {
-    for (int i = versions.size() - 1; i >= 0; i--) {
-      if (!versions.get(i).writer().isAfter(timestamp, operationIndex)) {
-        return versions.get(i);
+    // The last version is the usual answer.
+    int low = 0;
+    int high = versions.size();
+    for (int index = high - 1; low < high; index = (low + high) >>> 1) {
+      if (versions.get(index).writer().isAfter(timestamp, operationIndex)) {
+        high = index;
+      } else {
+        low = index + 1;
       }
     }
-    return null;
+    return low == 0 ? null : versions.get(low - 1);
   }
 
   /** Returns the first ensure after {@code writer} that opened a new validity interval, or null. */

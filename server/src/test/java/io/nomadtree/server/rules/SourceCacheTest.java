@@ -2,6 +2,7 @@ package io.nomadtree.server.rules;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Values;
 import io.nomadtree.core.rules.RuleTree;
@@ -23,6 +24,8 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Sources of copies whose values have 1 MB each. */
 class SourceCacheTest {
@@ -30,6 +33,8 @@ class SourceCacheTest {
   private static final Value PHOTO = Values.ofText("x".repeat(1_000_000));
   private static final long TIMESTAMP = 1000;
 
+  private final SourcePageCache pages = new SourcePageCache();
+  private final List<ByteString> answeredPages = new ArrayList<>();
   private final List<NodeId> products = new ArrayList<>();
   private LeaderFixture leader;
 
@@ -49,6 +54,29 @@ class SourceCacheTest {
     products.forEach(product -> loadPhoto(cache, product));
 
     assertThat(countCachedPhotos(cache)).isBetween(1L, 140L);
+  }
+
+  @Test
+  void answersASecondNodeWithTheSamePage() {
+    loadPhoto(createCache(3), products.getFirst());
+    SourceCache second = new SourceCache(leader.router());
+
+    loadPhoto(second, products.getLast());
+
+    assertThat(countCachedPhotos(second)).isEqualTo(3);
+    assertThat(answeredPages).hasSize(2);
+    assertThat(answeredPages.getLast()).isSameAs(answeredPages.getFirst());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"20, 10, false", "20, 15, true", "5, 5, false", "5, 8, true"})
+  void readsAPageAgainOnlyIfAWriteLiesBetween(long finalThrough, long writeBound, boolean isRead) {
+    Cell first = new Cell(NodeId.ROOT, FIELD);
+    pages.getPage(first, 10, 0, () -> ByteString.copyFromUtf8("old"));
+
+    ByteString page = pages.getPage(first, finalThrough, writeBound, () -> ByteString.EMPTY);
+
+    assertThat(page.isEmpty()).isEqualTo(isRead);
   }
 
   private void loadPhoto(SourceCache cache, NodeId product) {
@@ -93,12 +121,14 @@ class SourceCacheTest {
     @Override
     public CompletableFuture<ShardResponse> handle(ShardRequest request) {
       return SourceReader.readSources(
-              leader.leadership(), leader.gate(), request.getInspection().getSources())
+              leader.leadership(), leader.gate(), pages, request.getInspection().getSources())
           .thenApply(
-              answer ->
-                  ShardResponse.newBuilder()
-                      .setInspection(InspectionResponse.newBuilder().setSources(answer))
-                      .build());
+              answer -> {
+                answeredPages.addAll(answer.getPartitions(0).getNeighborPagesList());
+                return ShardResponse.newBuilder()
+                    .setInspection(InspectionResponse.newBuilder().setSources(answer))
+                    .build();
+              });
     }
   }
 }

@@ -1,19 +1,18 @@
 package io.nomadtree.simulator.deterministic;
 
-import io.nomadtree.client.sync.SyncSession;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nomadtree.client.store.DeviceState;
 import io.nomadtree.client.store.MemoryStore;
+import io.nomadtree.client.sync.SyncSession;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.server.auth.Principal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The round trips of a sync under rules, with 80 ms of virtual time between any two nodes. */
 class RoundTripScriptTest extends ScriptedTestBase {
@@ -61,7 +60,10 @@ class RoundTripScriptTest extends ScriptedTestBase {
       for (rep.startSync(0); rep.isSyncing(); millis++) {
         simulation.runFor(1);
         if (millis % SALE_INTERVAL_MILLIS == 0) {
-          sellers.stream().filter(seller -> !seller.isSyncing()).limit(1).forEach(seller -> startSale(seller, product));
+          sellers.stream()
+              .filter(seller -> !seller.isSyncing())
+              .limit(1)
+              .forEach(seller -> startSale(seller, product));
         }
       }
       durations.add(millis);
