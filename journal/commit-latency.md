@@ -115,3 +115,13 @@ With one durable write, recovery cannot tell a torn last record, which nobody ha
 | The marker in the record's fsync | After a power loss it can be on the disk without the record. Two such replicas would count as lost, and their shard would need a restore |
 | The marker synced later, or only by the next record | Under load, the last acknowledged record is always uncovered at a power loss. Its damage on one replica, with the loss of the other, would then drop a commit silently |
 | Each record twice in one write | It survives one damage, as today. But the doubled bytes should cost about what the marker does |
+
+## Reads behind prepares
+
+A read waited for each holder whose locks were older than its timestamp. But a holder that has not been answered yet will get a higher proposal, so only answered ones count now.
+A read at or below the shard's last commit also needs no logged ceiling. Medians of `RoundTripScriptTest`, with 80 ms between the nodes:
+
+| | Before | After |
+|---|---|---|
+| A sync alone, after the ceiling's lead had been shortened to 300 ms | 6 round trips | 420 ms |
+| Beside a sale of the same product every 40 ms | 535 ms | 438 ms |

@@ -17,6 +17,9 @@ and 6,000 pairs of a delete and an ensure for 14 s. Both also took quadratic tim
 A chunk that exceeds the budget is cut before its expensive transaction, so the orders around it release their locks. Only a single transaction is rehearsed.
 One that fits in two rounds, such as a repricing of 100,000 entries, is never restarted, because a restart costs two evaluations too.
 
+The first version cut before the first transaction that lacked a fact. In a long outbox of equally expensive ones that was always the first, so each attempt committed one:
+4,000 pairs of a delete and an ensure took 6 s, and 6,000 were not done after 100 s. The scripts were too small to show it. A chunk without a dominant transaction is now halved.
+
 ## Chained merges
 
 The IDs of a merge's copies depend on the merge before, so each merge took its own rounds, and each round evaluated everything again. An earlier patch predicted the copies in a class of its own.

@@ -60,3 +60,8 @@ each run committed the same 106,259 transactions. The rows are in the order of t
 
 The first version missed the target: after a repricing, all uploads in flight read the same pages. The two fixes were not measured apart. With them the difference is below the
 noise of these runs. The medians are 44.4 and 43.9 s, but single runs differ by a fifth, and the server is not fully compiled. So only the profile supports the 5% for a warm one.
+
+## A cold cluster
+
+On 12 and 24 servers of 2 cores, a storm stalled at about 10 syncs a second for its first 20 s. Every node loaded all 100,000 prices, and the leader of the price list read each history again for each node:
+54% of its samples, and 19% for serializing. It now keeps the serialized pages, which stay valid until the partition's next write. The gain on such a cluster has not been measured.

@@ -371,11 +371,10 @@ final class Attempt {
             upload.context(), upload.chunk(), facts, createPredecessorLoader(), timestamps);
     ReadRequests needs = evaluator.getNeeds();
     List<Evaluator.Outcome> outcomes = new ArrayList<>(timestamps.length);
-    int completeCount = evaluateChunk(evaluator, timestamps, outcomes);
+    evaluateChunk(evaluator, timestamps, outcomes);
     if (needs.planNextRound()) {
       if (mode == AttemptPlan.Mode.BUDGETED) {
-        budget.chargeRound(
-            evaluator.getStepCount(), Math.min(completeCount, timestamps.length - 1));
+        budget.chargeRound(timestamps.length);
       }
       var _ = createRound(needs, /* needsParents= */ false, /* isOrdered= */ false).get();
       return;
@@ -406,17 +405,12 @@ final class Attempt {
     result.complete(new Proposal(entry, outcomes, device));
   }
 
-  /** Fills {@code outcomes}, and returns how many leading transactions lacked no fact. */
-  private int evaluateChunk(
+  private void evaluateChunk(
       Evaluator evaluator, long[] timestamps, List<Evaluator.Outcome> outcomes) {
-    int completeCount = 0;
     try {
       for (int i = 0; i < timestamps.length; i++) {
-        if (i > 0) {
-          budget.checkEvaluation(evaluator.getStepCount(), i - 1);
-        }
         outcomes.add(evaluator.evaluate(upload.chunk().get(i), timestamps[i]));
-        completeCount += evaluator.getNeeds().hasFactQueries() ? 0 : 1;
+        budget.chargeTransaction(i, timestamps.length, evaluator.getStepCount());
       }
     } catch (NomadtreeException e) {
       // A limit counts only on real facts, and the next round replaces the assumed ones.
@@ -427,7 +421,6 @@ final class Attempt {
       // Under its weak locks, the facts of two rounds can contradict each other.
       throw mode == AttemptPlan.Mode.REHEARSAL ? new Rehearsed() : e;
     }
-    return completeCount;
   }
 
   /**

@@ -1,6 +1,5 @@
 package io.nomadtree.server.commit;
 
-import com.google.protobuf.ByteString;
 import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.server.proto.AttemptKey;
@@ -145,11 +144,9 @@ public final class Coordinator {
   }
 
   private long estimateHeapBytes(UploadRequest request, EvaluationMemory.Usage usage) {
-    long encodedBytes = 0;
-    for (ByteString transaction : request.getTransactionsList()) {
-      encodedBytes += transaction.size();
-    }
-    return memory.estimateHeapBytes(request.getOperationCount(), encodedBytes, usage);
+    // The message remembers its size, and an evaluation asks once for each stored predecessor.
+    return memory.estimateHeapBytes(
+        request.getOperationCount(), request.getSerializedSize(), usage);
   }
 
   /** Reads the shard's state and starts the upload, once it has {@code heapBytes}. */
@@ -340,7 +337,7 @@ public final class Coordinator {
             // Doubling bounds the number of restarts.
             loadUpload(request, estimateHeapBytes(request, insufficient.usage.toDoubled()), result);
           } else if (error instanceof LockBudget.Exceeded exceeded) {
-            retryWithinBudget(upload, exceeded.transactionIndex, result);
+            retryWithinBudget(upload, exceeded.prefixCount, result);
           } else if (error instanceof Attempt.Rehearsed) {
             retry(upload, AttemptPlan.afterRehearsal(attempt.getFacts()), result);
           } else if (error instanceof LeaseConflict conflict) {
@@ -366,9 +363,9 @@ public final class Coordinator {
 
   /** Commits the transactions before an expensive one, and later that one alone. */
   private void retryWithinBudget(
-      Upload upload, int expensiveIndex, CompletableFuture<UploadResponse> result) {
+      Upload upload, int prefixCount, CompletableFuture<UploadResponse> result) {
     if (upload.chunk().size() > 1) {
-      retry(upload.truncate(Math.max(1, expensiveIndex)), AttemptPlan.FIRST, result);
+      retry(upload.truncate(Math.max(1, prefixCount)), AttemptPlan.FIRST, result);
     } else {
       retry(upload, AttemptPlan.REHEARSAL, result);
     }

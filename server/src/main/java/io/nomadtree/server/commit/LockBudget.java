@@ -20,30 +20,48 @@ final class LockBudget {
   static final class Exceeded extends NomadtreeException {
     private static final long serialVersionUID = 1L;
 
-    /** The index of the transaction that is to blame. */
-    final int transactionIndex;
+    /** How many leading transactions the next attempt should take. It can be 0. */
+    final int prefixCount;
 
-    Exceeded(int transactionIndex) {
+    Exceeded(int prefixCount) {
       super(ErrorCode.UNAVAILABLE, "the upload has held its locks for too long");
-      this.transactionIndex = transactionIndex;
+      this.prefixCount = prefixCount;
     }
   }
 
   private long stepCount;
   private int roundCount;
 
-  /** Call it between two transactions, with the steps of the evaluation through the first. */
-  void checkEvaluation(long evaluationStepCount, int transactionIndex) {
-    if (evaluationStepCount > MAX_STEP_COUNT) {
-      throw new Exceeded(transactionIndex);
+  /** Of the current evaluation: its steps, and its most expensive transaction. */
+  private long evaluationStepCount;
+
+  private long maxTransactionStepCount;
+  private int expensiveIndex;
+
+  /** Call it after each transaction, with the steps of the evaluation so far. */
+  void chargeTransaction(int index, int transactionCount, long newEvaluationStepCount) {
+    long addedStepCount = newEvaluationStepCount - (index == 0 ? 0 : evaluationStepCount);
+    evaluationStepCount = newEvaluationStepCount;
+    if (index == 0 || addedStepCount > maxTransactionStepCount) {
+      maxTransactionStepCount = addedStepCount;
+      expensiveIndex = index;
+    }
+    if (evaluationStepCount > MAX_STEP_COUNT && index + 1 < transactionCount) {
+      throw createExceeded(index + 1);
     }
   }
 
-  /** Call it before a further round, with the first transaction that lacks something. */
-  void chargeRound(long evaluationStepCount, int transactionIndex) {
+  /** Call it before a further round. */
+  void chargeRound(int transactionCount) {
     stepCount += evaluationStepCount + STEPS_PER_ROUND;
     if (++roundCount >= FREE_ROUND_COUNT && stepCount > MAX_STEP_COUNT) {
-      throw new Exceeded(transactionIndex);
+      throw createExceeded(transactionCount);
     }
+  }
+
+  /** Cuts before a transaction that took most of the steps, and otherwise in the middle. */
+  private Exceeded createExceeded(int evaluatedCount) {
+    return new Exceeded(
+        2 * maxTransactionStepCount > evaluationStepCount ? expensiveIndex : evaluatedCount / 2);
   }
 }

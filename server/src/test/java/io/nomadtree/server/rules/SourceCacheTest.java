@@ -101,11 +101,11 @@ class SourceCacheTest {
           insert, products.getLast(), OperationKind.INSERT, NodeId.ROOT, "p" + ordinal);
     }
     tree.apply(insert.clearEdges());
-    tree.storeIndex(1);
     for (NodeId product : products) {
       PartitionWrite.Builder write = TreeFixture.createRecord(1, 2L + product.ordinal());
       TreeFixture.addField(write, new Cell(product, FIELD), OperationKind.SET, 0).setOperand(PHOTO);
       tree.apply(write);
+      tree.compactAll(0);
     }
     leader = LeaderFixture.startLeader(store, TIMESTAMP);
     leader.router().addReplica(1, new SourceReplica());
