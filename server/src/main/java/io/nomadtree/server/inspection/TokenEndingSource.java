@@ -1,12 +1,13 @@
 package io.nomadtree.server.inspection;
 
-import io.nomadtree.core.NodeId;
 import io.nomadtree.server.proto.InspectionRequest;
 import io.nomadtree.server.proto.ShardRequest;
 import io.nomadtree.server.proto.TokenEndingList;
 import io.nomadtree.server.rpc.AnyShardCall;
 import io.nomadtree.server.rpc.Futures;
+import io.nomadtree.server.rpc.ShardMap;
 import io.nomadtree.server.rpc.ShardRouter;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -19,7 +20,9 @@ public final class TokenEndingSource {
 
   public TokenEndingSource(ShardRouter router) {
     this.router = router;
-    preferredShardId = router.getShardId(NodeId.ROOT);
+    // Each node reads twice a second, so they must not all ask one leader.
+    List<ShardMap.Shard> shards = router.getShardMap().shards();
+    preferredShardId = shards.get(Math.floorMod(router.getNodeId() - 1, shards.size())).id();
   }
 
   /** Fails with {@code UNAVAILABLE} if no shard answers. */

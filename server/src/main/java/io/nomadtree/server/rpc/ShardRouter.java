@@ -97,6 +97,10 @@ public final class ShardRouter {
     calls.setMembers(groupId, nodeIds);
   }
 
+  public int getNodeId() {
+    return nodeId;
+  }
+
   public int getShardId(NodeId node) {
     return getShardMap().getShardId(node.placementKey());
   }

@@ -12,6 +12,7 @@ import io.nomadtree.protocol.Operation;
 import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.protocol.VerdictStatus;
 import io.nomadtree.server.auth.Principal;
+import io.nomadtree.server.inspection.TokenEndingSource;
 import io.nomadtree.server.proto.InspectionRequest;
 import io.nomadtree.server.proto.RpcMessage;
 import io.nomadtree.server.proto.ShardRequest;
@@ -169,6 +170,18 @@ class SyncMessageScriptTest {
 
     assertThat(recordSync("refusal")).filteredOn(call -> call.getRequest().hasPrepare()).hasSize(1);
     assertThat(rep.getDevice().findVerdict(edit).getConflict().getAuthor()).isEqualTo("office");
+  }
+
+  @Test
+  void readsTokenEndingsWithoutTheShardOfTheRoot() {
+    populate(12);
+    var source =
+        new TokenEndingSource(
+            cluster.findNode(cluster.getUrls().getLast()).getReadServices().router());
+
+    assertThat(cluster.getTraffic().record(() -> simulation.await(source.readEndings(0), 1000)))
+        .filteredOn(message -> message.rpc().getRequest().getInspection().hasTokenEndings())
+        .noneMatch(message -> message.rpc().getShardId() == getShardId(ROOT_INDEX));
   }
 
   @Test
