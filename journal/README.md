@@ -74,6 +74,7 @@ the [manual](../README.md#documentation) describes today's. [bugs/](bugs) has th
 - [A download without a round of its own](download-round.md)
 - [Download speed: busy partitions and hot state](download-speed.md)
 - [Downloads from a busy partition](busy-partitions.md)
+- [The download of a territory](territory-downloads.md)
 - [Shared download pages](shared-pages.md)
 - [Live updates: shards publish changed paths, nodes match them](live-updates.md)
 - [The change feed: read the stored decisions, and fence each page](change-feed.md)
@@ -108,6 +109,7 @@ the [manual](../README.md#documentation) describes today's. [bugs/](bugs) has th
 - [Admission: bound parsed objects, not only bytes](request-admission.md)
 - [The memory of reads and of chains](read-memory.md)
 - [Congestion collapse, and slow readers](congestion-collapse.md)
+- [The CPU of HTTP and TLS](http-and-tls.md)
 - [The Java work of one sync](request-cpu.md)
 - [Platform speed: storage, log, threads and JVM](platform-speed.md)
 - [Warming up the JVM, and its options](jvm-warm-up.md)

@@ -47,3 +47,19 @@ stall for a minute, or are merely slow, kept every upload out. These options wer
 
 At the connection limit, refusing new connections would let clients without a token keep every device
 out. The node closes the longest idle one instead, which an HTTP client must expect anyway.
+
+## The cost of a subject
+
+One token with 48 connections stayed below the limits on requests, and delayed all other syncs. A request's cost is known only at its end, so it starts with
+the cost of its subject's recent ones as a deposit, and waits before its body is read if the budget is used up.
+
+One run of 50 syncs/s on 8 cores of a busy machine, without TLS, with floods of 12 s. Administrators are exempt, so theirs shows the state before.
+
+| The others' p99, ms; 20 to 29 without a flood | Uploads of 4,000 inserts | Reads of 100,000 prices |
+|---|---|---|
+| An administrator's flood | 675 | 111 |
+| First version: cost is heap, and one request always runs | 359 | 89 |
+
+- Heap understates an upload, so an operation now counts 2 KiB. One upload at a time on each node also keeps a shard busy, so waiting requests are paced.
+- The second version paced as soon as any other subject was active. That held a bulk load with 12 connections to 5,000 operations a second on idle nodes. It now takes more than 8 subjects.
+- A client with one request at a time is never delayed, so that a feed consumer keeps up. A flood of that kind is not limited.
