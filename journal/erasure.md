@@ -1,65 +1,64 @@
 # Erasure
 
-Erasure is designed and not built. This entry says what it must cover, and what it demands of the storage layout and the archive.
-The design comes from reading; nothing in it was measured.
+[The manual](../docs/office/erasure.md) has the contract. This entry has the choices, and what the tests found.
 
-The goal is one command that removes a subtree's values from the tree, its history, stored transactions, the feed, devices and later backups,
-with a receipt. A receipt for an erasure that missed one copy is a false statement to the person who asked for it, and is worse than no command. The
-stored format changed in 0.2.0, and the time did not suffice to cover and test each copy below. So that release has no part of it.
-
-## Where a value lives
-
-This list is from reading the code.
-
-| Copy | What an erasure needs |
-|---|---|
-| A partition's records, packs, checkpoint and stored index | A logged rewrite that every replica applies alike. Blocks are packed and can be compressed, and a record also holds operands and previous values |
-| Nodes that were once in the subtree, and what a merge copied out of it | A rule for which of them count |
-| Stored transactions, on the home shard of each author | A scan of all shards. A failed transaction has no node in the tree that leads to it. Observed values and business keys hold values too. The content hash must stay, so that a resend still gets its verdict |
-| A decision that a participant has yet to apply | Waiting for it |
-| RocksDB files, the write buffer, segments of the shared Raft log, spare files and snapshots in transit | A flush, a compaction and a truncation on each replica, also on one that is down when the command runs |
-| The caches of rows, pages, steps and sources of copies | Eviction on every node |
-| A device's replica, its query indexes and its retained transactions | A full download into a new file, and a rewrite of the outbox that keeps resends after a restore valid |
-| Work that arrives later, and resends after a restore | A rule that erases it on arrival |
-| The archive's queue, segments and bases, and entries of an [index](server-indexes.md) | See below |
-| An earlier backup | A list of erasures that is kept outside that backup, and that the restore repeats |
-
-## What exists
-
-A `delete` removes a subtree from the current tree and from replicas. Pruning removes old field versions and the operations of committed transactions after
-the retention period. Neither is an erasure: headers with their names are never pruned, and failed transactions keep their payload.
+A report that says "erased" while a copy remains is a false statement to the person who asked, and is worse than no command. So each kind of copy is
+pending until a step has removed it, and what the cluster cannot reach is listed.
 
 ## Options
 
 | Option | For | Against |
 |---|---|---|
-| A key for each partition, destroyed by the erasure | Old files and backups need no rewrite | `--fields` needs a key for each field. A stored transaction spans partitions and lives on another shard. The keys need backups of their own, which then need the rewrite. Devices hold plain text. Every cold read pays for a second lookup |
-| Delete, and wait for pruning and the archive's retention | No new mechanism | Failed transactions, names and last versions are never pruned. The date of completion is the longest retention |
-| **Mask at once, rewrite in the background** | Exact for fields. An ordinary sync pays one check of an empty set | Each kind of copy needs its rewrite, and a proof |
+| A key for each partition, destroyed by the erasure | Old files and backups need no rewrite | `--fields` needs a key for each field. A stored transaction spans partitions and lives on another shard. The keys need backups of their own, which then need the rewrite. Devices hold plain text |
+| Delete, and wait for pruning and the archive's retention | No new mechanism | Failed transactions, names and last versions are never pruned |
+| **Remove at once, rewrite in the background** | Exact for fields. An ordinary sync pays one comparison | Each kind of copy needs its rewrite, and a proof |
 
-We choose the last. One function, `redact(erasures, bytes)`, exists for each of three encodings: a partition's record, a stored transaction and an
-archive entry, which consists of the other two. Everything else derives from those, and is derived again.
+Only the last was built.
 
-## Design
+## The steps
 
-1. **An erasure is a transaction.** Its operation locks the subtree as a delete does, and writes a marker to each of its partitions: the timestamp
-   E, the nodes and the field names. The nodes are those in the subtree at E, those that ended inside it, and those that were merged into one of them. A node that
-   was moved out earlier is not among them, and the dry run lists it. The root's shard lists all erasures, without values.
-2. **The marker masks at once.** Each read of a version at or below E returns the value `erased`. The present version becomes `erased` by an ordinary write, so downloads,
-   the feed and a mirror carry it without a special case. Erasing a whole node also replaces its name with its ID.
-3. **Each shard rewrites.** The leader logs "redact partition P through E", and each replica rewrites that partition's records itself. A scan of the shard's
-   stored transactions follows, shared by all pending erasures. A redacted transaction loses its content hash, because a phone number can be guessed from it; any upload with its
-   ID then gets its verdict. Each replica then flushes, compacts the ranges, truncates its log, and reports E as *purged*.
-4. **The archive** gets a new base, and earlier segments and bases are redacted in place. For that, a segment proves its own integrity, and a manifest does not hold its hash. A restore
-   takes the newest list of erasures, also for an earlier cut, and applies it before it opens. A backup in a directory is outside the cluster's reach: the report names its date as pending,
-   and its restore accepts the list as a file.
-5. **Work with a base below E** is redacted on arrival where it names an erased field, and is then judged as usual. An insert below a wholly erased node is refused and keeps its payload,
-   because it can be an order. The report lists it as pending until a person resolves it.
-6. **A device** that downloads a marker redacts its retained transactions, and replaces its files. Its next sync acknowledges E. The report lists the devices that carried the subtree and have not.
+`Eraser` runs them on the root's leader. Each is idempotent and stores its progress.
 
-## Demands on the storage layout
+| Step | Removes the copy in | Class |
+|---|---|---|
+| An ordinary transaction | The current tree, replicas, indexes, the mirror | `Remover` |
+| Install the erasure on each shard | Work that arrives later | `UploadFilter` |
+| A logged rewrite | Partition records, and the stored transactions of all shards | `Sweeper`, `RecordRedactor`, `ChunkRedactor` |
+| A purge on each node | RocksDB files, write buffers, the Raft log, caches | `ClusterPurge`, `NodePurger`, `FilePurger` |
+| An exchange at the end of a sync | A device's outbox, indexes and files | `ErasureExchange` |
+| A last scan, which only reads | What was in flight. A find starts the rewrite again | `Sweeper` |
+| Retention, or `expire-archive` | The archive | `ErasureArchive` |
 
-- A partition's records can be rewritten one by one, by each replica, with the same result. Headers, images and index entries derive from them.
-- A compression dictionary holds field names only. One that was trained on records would be another copy of their values.
-- No key outside a partition holds a value, except an index entry. The lists by business key use a keyed hash.
-- One enum declares each key prefix with its policy for backups, splits and erasure, so that a new prefix cannot be forgotten. The proof decodes every stored file by that enum.
+An erasure has two timestamps. `timestamp` is the removal, and `through` is when every shard knew of it. Work between them can have passed unredacted, so the rewrite covers it.
+
+## What was dropped from the first design
+
+| Designed | Built | Why |
+|---|---|---|
+| A new operation, with a marker in each partition | An ordinary transaction, and a list on each shard | Validation, downloads, the feed and SDK 0.3.0 need no change, and rules apply |
+| A value kind `erased` | No value. Reads of the past add a mark | Every consumer of values would have had to learn the kind |
+| A mask on each read until the rewrite | None. The report lists `history` as pending | It would be on the path of every read |
+| Redacting the archive in place | Expiry | A rewritten segment can no longer be verified, and a bug would damage the only backup. The price is the restores to before the erasure |
+| Each SDK redacts its outbox | The server redacts it, and sends it back | One implementation |
+| Only devices that carried the subtree purge | All do | The server does not know what a device once carried. The price is one rewrite of each store for each batch of erasures |
+| Dropping a redacted transaction's hash | It stays, and the manual says so | A resend is redacted before it is compared. Whoever can read a node's disk can still test a guess of a whole transaction |
+
+## What the tests found
+
+`ErasureFilesTest` searches raw bytes, zstd frames, table entries, the decrypted archive and the devices' stores. Each search is first shown to find the value.
+
+- RocksDB's `MANIFEST` kept the boundary keys of deleted tables, and an index key holds a value. The manifest now rolls on each edit.
+- The cluster map's store has no shard, and at first blocked every purge.
+- A `TransactionRecord` in `SyncRequest` made the message recursive, which overflowed the stack of `ObjectCounter`. Only the process test saw it.
+- A merge leaves no pointer from the survivor to its duplicate, so the duplicate of a pruned merge is unknown. The report lists such merges.
+- `VACUUM` would destroy an unreadable page from which a lost order can still be recovered. Such a store stays pending.
+- The checker expected a late guard on an erased value to be refused for a conflict, in 12 of 200 seeds. The server says `GUARD_FALSE_AT_BASE`, because the rewritten
+  history shows no change. The manual now says so. A refusal that names the erasure would be clearer.
+- From reading only: LevelDB does not rewrite its last level in a manual compaction, so the TypeScript store forces an overlap and compacts twice.
+
+## Open
+
+- A pass scans all stored transactions and compacts all files. A list of transactions by node, and compaction of ranges, would make it proportional to the erasure.
+- The files of IndexedDB were not searched.
+- `diff` shows no mark for an erased value.
+- Attachments are not built. Their objects will need a step here, and must survive a restore into another archive location.
