@@ -195,7 +195,7 @@ function Report({ id }: { id: string }) {
             <tr>
               <th>Not covered</th>
               <td>
-                Backups in directories, exports, and what feed consumers have copied.
+                Backups in directories, standby clusters, exports, and copies by feed consumers.
                 <Nodes title="Moved or merged out" ids={movedNodes} />
                 <Nodes title="The names of ensured nodes" ids={ensuredNames} />
                 {merges.length > 0 && <p>The duplicates of these merges:</p>}

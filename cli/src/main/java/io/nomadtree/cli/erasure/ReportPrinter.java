@@ -34,7 +34,7 @@ record ReportPrinter(PrintWriter output, boolean isJson) {
         .path("retiredStores")
         .forEach(store -> output.println("Not covered: the retired " + describeStore(store)));
     output.println(
-        "Not covered: backups in directories, exports, and what feed consumers have copied.");
+        "Not covered: backups in directories, standby clusters, exports, and copies by feed consumers.");
     if (report.hasNonNull("error")) {
       output.println(
           "The last step has failed, and is repeated: " + report.get("error").textValue());

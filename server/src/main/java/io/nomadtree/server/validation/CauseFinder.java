@@ -63,7 +63,10 @@ record CauseFinder(TreeFacts tree, FactHistory history, Chain chain) {
         : Failure.createInvalid(
             failed.guard,
             ErrorCode.GUARD_FALSE_AT_BASE,
-            failed.getMessage() + ", and no commit after the base caused that");
+            failed.getMessage()
+                + (chain.getCurrent().envelope.getMetadata().getIsRedacted()
+                    ? ", and an erasure has removed values from this transaction"
+                    : ", and no commit after the base caused that"));
   }
 
   /**

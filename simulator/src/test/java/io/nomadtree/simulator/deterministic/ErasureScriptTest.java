@@ -182,6 +182,9 @@ class ErasureScriptTest extends ErasureTestBase {
 
     assertThat(List.of(expect, add))
         .allMatch(id -> getVerdict(rep, id).getGuardFailure() == GuardFailure.PREDICATE_FALSE);
+    assertThat(source.listVerdicts(rep.getDevice().getWatermark()))
+        .anyMatch(
+            verdict -> verdict.getError().getMessage().contains("erasure has removed values"));
     assertThat(listCopies(store, PHONE)).isEmpty();
   }
 
