@@ -59,3 +59,16 @@ All three limits were tuned on loopback. They now grow with the shortest recent 
 | After | 416 | 424 | 856 | 1,336 | 1,640 |
 
 The rest is three or four uploads in turn for each product that sells out. Granting the next lock when a finish is appended, and not when it is applied, would shorten a turn by a quarter. It was not built.
+
+## One device against twelve others
+
+Three real nodes on 8 cores of a very busy machine (load 80 to 220), one run each. Each transaction also takes stock that six of the other reps use. "Before" is the stress test of release 0.3.0.
+
+| Outbox | Its time, before and now | Slowest rep of its warehouse, before and now | Unrelated reps now |
+|---|---|---|---|
+| 6,000 pairs of a delete and an ensure | Not recorded; 4.9 s | 14 s; 0.8 s | 0.3 s |
+| 2,000 chained merges of 2 children | Not recorded; 1.2 to 1.8 s in three runs | 109 s; 0.5 to 1.4 s | Up to 0.5 s |
+| 10 chained merges of 5,000 children | 12 s; 6.1 s | Not recorded; 3.9 s | 0.9 s |
+| 30 of them, which pass the limit on effects | Not recorded; 9.0 s | 52 s; 2.9 s | 0.4 s |
+
+The target of 0.5 s is missed. What remains are the evaluations of one large transaction under its locks.
