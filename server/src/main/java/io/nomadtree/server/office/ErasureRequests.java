@@ -267,7 +267,7 @@ final class ErasureRequests {
     return ClusterAccess.await(createCalls(cluster).callRoot(request));
   }
 
-  private static ErasureCalls createCalls(ClusterAccess cluster) {
+  static ErasureCalls createCalls(ClusterAccess cluster) {
     return new ErasureCalls(cluster.reads().router());
   }
 }

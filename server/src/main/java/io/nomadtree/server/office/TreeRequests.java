@@ -222,7 +222,11 @@ final class TreeRequests {
   }
 
   private static ReadResponse readPage(ClusterAccess cluster, ReadRequest.Builder read) {
-    return ClusterAccess.await(
-        LatestRead.readPage(cluster.reads(), cluster.principal(), read.build()));
+    ReadResponse page =
+        ClusterAccess.await(
+            LatestRead.readPage(cluster.reads(), cluster.principal(), read.build()));
+    return read.getMarksErasures()
+        ? ClusterAccess.await(ErasureRequests.createCalls(cluster).markErasures(page))
+        : page;
   }
 }
