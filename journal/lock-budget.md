@@ -72,3 +72,16 @@ Three real nodes on 8 cores of a very busy machine (load 80 to 220), one run eac
 | 30 of them, which pass the limit on effects | Not recorded; 9.0 s | 52 s; 2.9 s | 0.4 s |
 
 The target of 0.5 s is missed. What remains are the evaluations of one large transaction under its locks.
+
+## Three real nodes in three regions
+
+The stress test's storm of 6,500 devices, with a delaying proxy between the nodes and 2,000 units of each product. One run on a busy machine (load 24 to 38), with 0 violations. The last column is that of release 0.3.0.
+
+| Round trip, syncs a second | p50 ms | p99 ms | p99 before |
+|---|---|---|---|
+| 30 ms, 50 | 183 | 392 | 440 |
+| 80 ms, 50 | 453 | 747 | 1,800 |
+| 80 ms, 250 for 10 s | 854 | 3,696 | 4,700 |
+
+The last row misses its target of 1 s. We suspect that products then sell out faster than the turns pass, but did not log the locks of this run. An earlier run at a load of 80, in which the nodes lacked CPU even without a delay, had a p99 of 17 s.
+Two ideas remain: the earlier grant above, and letting a holder whose guards all fail into an `otherwise` share a counter with the one that passes.
