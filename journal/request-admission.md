@@ -60,6 +60,8 @@ One run of 50 syncs/s on 8 cores of a busy machine, without TLS, with floods of 
 | An administrator's flood | 675 | 111 |
 | First version: cost is heap, and one request always runs | 359 | 89 |
 
+The final version, in one more run on 12 cores, gave 76 and 65 ms, against 135 and 44 in its two periods without a flood. The flood got 69 uploads in place of 876.
+
 - Heap understates an upload, so an operation now counts 2 KiB. One upload at a time on each node also keeps a shard busy, so waiting requests are paced.
 - The second version paced as soon as any other subject was active. That held a bulk load with 12 connections to 5,000 operations a second on idle nodes. It now takes more than 8 subjects.
 - A client with one request at a time is never delayed, so that a feed consumer keeps up. A flood of that kind is not limited.
