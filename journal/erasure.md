@@ -54,11 +54,24 @@ An erasure has two timestamps. `timestamp` is the removal, and `through` is when
 - `VACUUM` would destroy an unreadable page from which a lost order can still be recovered. Such a store stays pending.
 - The checker expected a late guard on an erased value to be refused for a conflict, in 12 of 200 seeds. The server says `GUARD_FALSE_AT_BASE`, because the rewritten
   history shows no change. The manual now says so. A refusal that names the erasure would be clearer.
+- The JSON API stopped calling `NodeCore.read`, and lost the marks. `ErasureApiTest` caught it.
 - From reading only: LevelDB does not rewrite its last level in a manual compaction, so the TypeScript store forces an overlap and compacts twice.
+
+## Cost
+
+One run each, on a machine whose load was about 300, so the times are upper bounds.
+
+| What | Result |
+|---|---|
+| An ordinary sync, in a cluster without erasures: a CPU profile of `bench/measure-sync --devices 3000` | At most 9 of 13,076 samples, mostly the parsing of `ErasureState`. No comparison of two builds was run |
+| A subtree of 101 nodes in a tree of 505,002, on 3 nodes and 3 shards, without devices | History and files within 5 s of the command. `expire-archive` took 4 s more |
+
+Not measured: a sync whose base is below an erasure, a device's rewrite, and a cluster of production size.
 
 ## Open
 
 - A pass scans all stored transactions and compacts all files. A list of transactions by node, and compaction of ranges, would make it proportional to the erasure.
 - The files of IndexedDB were not searched.
+- A standby cluster keeps the values until it is promoted or replaced. The report only says so.
 - `diff` shows no mark for an erased value.
 - Attachments are not built. Their objects will need a step here, and must survive a restore into another archive location.
