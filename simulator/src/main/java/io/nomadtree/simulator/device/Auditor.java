@@ -13,6 +13,8 @@ import java.util.function.Consumer;
 
 /** A client whose snapshot reads are recorded for the checker. Thread-safe. */
 public final class Auditor implements AutoCloseable {
+  private static final int INBOX_PAGE_SIZE = 1_000;
+
   private final ServerClient client;
   private final DeviceRecorder recorder;
 
@@ -52,7 +54,10 @@ public final class Auditor implements AutoCloseable {
   /** Returns the refused and invalid transactions that nobody has resolved. */
   public List<TransactionRecord> readInbox() {
     return client.findTransactions(
-        FindTransactionsRequest.newBuilder().setUnresolvedOnly(true).build());
+        FindTransactionsRequest.newBuilder()
+            .setUnresolvedOnly(true)
+            .setMaxRecordCount(INBOX_PAGE_SIZE)
+            .build());
   }
 
   @Override
