@@ -47,3 +47,23 @@ The review's harness captured requests with a patched SDK, and replayed them on 
 that verdicts arrived. Buffering replies keeps the real SDK, its TLS sessions and the whole check, at the cost of preparing the fleet in each run: about 70 of its 120 s.
 
 A first version divided the nodes' CPU by the replies that the coordinator had seen. On a busy machine those lagged by 9%. It now divides by the nodes' own count of syncs.
+
+## Results on separate machines
+
+[Performance](../docs/reference/performance.md#scaling-out) has the figures, of commit `75bc951a`. The runs had no archive, because the machines share no directory.
+
+**The first bottleneck** is the start of a storm. Each cold node loaded the whole price list from one leader, and 12 or 24 nodes completed about 10 syncs/s for 20 s. Commit
+`f8e2bc9c` lets that leader answer all nodes with the same pages; the runs were not repeated. After the start, each sync of the 400,000 made about one scan of the root's shard
+and one of the price list's, so those nodes' calls grow with the fleet.
+
+| Phase of the run with 400,000 devices | Time | Note |
+|---|---|---|
+| Load of 10 million accounts | 281 s | The loaders of a region shared one subject, which the nodes paced. Each now has its own |
+| Last syncs and history | 501 s | |
+| Offline work | 89 s | |
+| Storm | 600 s | 18.7 ms of node CPU, 11.3 calls and 37.2 messages for each sync |
+| Audit of the regions | At most 4 minutes | |
+| Listing of 145,684 inbox entries | About 8 minutes | With the default page size. The audit now asks for 1,000 entries; its time was not measured |
+
+**What failed.** The servers were released for the budget before the coordinator reported its comparisons of the inbox and of the list of territories. `PartitionedChecker`
+then ran on the copied histories. An attempt to count traffic with 48 nodes on one machine of 8 cores never became stable: starved nodes took their links for failed, relayed, and lost leaderships.
