@@ -1,27 +1,28 @@
 # Indexes on the server
 
-Indexes are designed and not built. The design comes from reading; nothing in it was measured. It is settled here because the storage layout must allow it.
-
 The goal is a declared index over a path pattern and a field, exact at a snapshot. An account by phone among 2 million, or a page of the orders on hold, should take under 50 ms,
-and two indexes should add at most 5% to a sync's CPU.
+and two indexes should add at most 5% to a sync's CPU. [The architecture](../docs/internals/architecture.md#server-indexes) has the result. The other options were reasoned about, not built.
 
 | Option | A commit | A query |
 |---|---|---|
 | Global: entries are sharded by value | Gains a participant for each index, with its locks, log entries and messages | Asks one shard |
 | Built from the feed | Pays nothing | Waits for the feed, and needs a store of its own, with replication, splits and restores |
-| **Local: each shard indexes its partitions when it applies a record** | Writes two keys for a changed value | Asks every server once, for all of its shards |
+| Local and versioned: each replica writes that a node took or lost a value | Needs the previous value when it applies a record, and the final result of additions that arrive out of order | Trusts the entries |
+| **Local candidates: a query checks each entry against the tree** | Writes one key, and reads nothing | Asks every shard, and reads each candidate, which it needs for the path and the fields anyway |
 
-We choose local indexes. A sync touches few shards, so one more participant would exceed the 5%, and queries are rare beside syncs.
+The versioned design came first. It would have put a disk read on the thread that applies the log, and demanded resident values of the storage layout.
+With candidates, only a missing entry can make an answer wrong. The layout was then replaced without a change in the `index` package.
 
-- An entry's key is the index, the value, the node and the inverted timestamp. It says whether the node took or lost the value. A query at a snapshot keeps the newest entry of each node at
-  or below it, and passes the shard's read gate as any read does.
-- A shard cannot know a node's path, since a move of an ancestor on another shard changes it. So a shard indexes each node that has the field, and the query checks the pattern, the grants
-  and that the node is live, at the snapshot. A move or a delete of a subtree then writes no entry. The price is a field name that is common outside the pattern.
-- The declaration is versioned as rules are. After a shard has applied it, it fills the index from its partitions in the background, and logs the timestamp from which the index is complete.
-- Entries derive from records, so backups and the archive omit them. After a split each half drops the entries of the other, as it does with the lists of transactions.
-  Pruning and [erasure](erasure.md) delete a version's entries together with it.
+- A shard cannot know a node's path, so it indexes each node that has the field. A move or a delete then writes no entry. The price is a field name that is common outside the pattern.
+- An overwrite leaves a pending key, which the leader resolves after the read gate has made its timestamp final. The keys begin with that timestamp, so a scan skips the deleted ones.
+- Entries of deleted nodes end when a query meets them. Finding them in the background would read a random partition for each entry.
+- The token of a full page was first omitted if no candidate followed. With a range and a limit of 1, that told a caller whether a hidden value lay in the range, so a full page now always has one.
+- A query timed out for 60 s in a test run under heavy load, on "a commit that overlaps the read is in doubt". It waited also for attempts that only read, and each retry of the client
+  began at a later timestamp, behind new attempts. It now waits only for writers, and three times as long at one timestamp. The failure was not reproduced, so this cause is a guess.
 
-## Demands on the storage layout
+## Measurements
 
-- A replica can read the values of given fields from a record without unpacking all of its nodes.
-- A replica learns a field's previous value without a disk read: from the record, or from the partition's resident header.
+[Performance](../docs/reference/performance.md#indexes-and-the-sql-mirror) has the times on an idle machine. One run on 8 cores at a load average of over 100 had a p99 of 26 ms after the build, and 1.5 s after the restart.
+
+In one profile of `measure-sync --indexes` on busy cores, with a mirror running, applying records for the indexes took 1.5% of the nodes' CPU, and resolving pending keys 1.5%.
+That leaves out the store's work for the keys. Runs with and without the indexes were not compared, so the limit of 5% is not shown.

@@ -20,3 +20,16 @@ The goal is tables that equal the tree after kills of either side, and a lag und
 - A reference in a `numeric` column became 0 if its target was the root, whose ID is 40 zeros and parsed as a number.
 - Subtrees that await their copy are tracked by path. If `/a/b` is merged into `/a`, its child `b` moves to `/a/b` before the duplicate ends at that path, and the
   merge cancelled the child's copy. The removals of one operation now precede its writes. It took between 9 and 60 seeds; 200 pass since.
+
+## Lag
+
+| Run | Median | Maximum |
+|---|---|---|
+| 100 syncs/s, 8 busy cores, one run | 0.25 s | 5.3 s |
+| 500 syncs/s for 20 s, idle 32 cores, three runs | 6.5, 6.3, 6.5 s | 10.5, 8.8, 9.1 s |
+
+The target of 2 s is missed. In each run the tables equalled a new copy afterwards. A sync has about 53 events, so the feed must deliver 26,000 a second.
+
+- On busy cores, a page of about 8,000 events took 0.55 s from the request to the end of its parse, and the writer mostly waited. The next request now overlaps the parse. That gain was not measured by itself.
+- The PostgreSQL backend took about 1.2 s of CPU for 84,000 rows with their links, on busy cores. Formatting a batch and executing it do not overlap.
+- Which of the two limits the idle runs was not profiled. Next: overlap formatting with `COPY`, cache the links that an `ensure` repeats, and read several ranges of the feed at once.

@@ -37,6 +37,7 @@ import org.jspecify.annotations.Nullable;
 final class IndexMaintainer {
   private static final long ROUND_MILLIS = 200;
   private static final long SWEEP_STEP_MILLIS = 50;
+  private static final int MAX_ADMISSION_COUNT = 3;
   private static final int MAX_STALE_ENTRY_COUNT = 10_000;
 
   /** A sweep starts each time that this fraction of the retained time has expired. */
@@ -117,12 +118,21 @@ final class IndexMaintainer {
 
   /** Completes once the entries have every commit up to {@code timestamp}, which is in the past. */
   CompletableFuture<Void> awaitEntries(long timestamp) {
-    return gate.admitAll(timestamp)
+    return admitWithRetries(timestamp, MAX_ADMISSION_COUNT)
         .thenCompose(
             _ ->
                 hasPendingWrites(timestamp)
                     ? enqueueTask(() -> resolveWrites(timestamp))
                     : CompletableFuture.completedFuture(null));
+  }
+
+  /** A client would retry at a later timestamp, and so wait for the next slow attempts too. */
+  private CompletableFuture<ReadGate.Admission> admitWithRetries(long timestamp, int attemptCount) {
+    CompletableFuture<ReadGate.Admission> admission = gate.admitAllPartitions(timestamp);
+    return attemptCount == 1
+        ? admission
+        : admission.exceptionallyComposeAsync(
+            _ -> admitWithRetries(timestamp, attemptCount - 1), leadership);
   }
 
   /** Has the next round examine entries that a query has found not to match. */
@@ -207,7 +217,7 @@ final class IndexMaintainer {
     if (!isBuilding && staleKeys.isEmpty() && !hasPendingWrites(timestamp)) {
       return continueSweep();
     }
-    return gate.admitAll(timestamp)
+    return gate.admitAllPartitions(timestamp)
         .thenCompose(_ -> resolveWrites(timestamp))
         .thenComposeAsync(
             _ ->

@@ -91,6 +91,11 @@ public final class ReadGate {
     return admit(timestamp, new long[0], _ -> true);
   }
 
+  /** As {@link #admitAll}, but it does not wait for an attempt that only reads on this shard. */
+  public CompletableFuture<Admission> admitAllPartitions(long timestamp) {
+    return admit(timestamp, new long[0], holder -> !holder.writtenPartitions.isEmpty());
+  }
+
   private CompletableFuture<Admission> admit(
       long timestamp, long[] sortedPartitions, Predicate<LockHolder> overlapsRead) {
     leadership.observe(timestamp);
