@@ -15,7 +15,8 @@ and 6,000 pairs of a delete and an ensure for 14 s. Both also took quadratic tim
 | **Learn them under shared partition locks** | Chosen. Headers are stable, and the participant needs no change. Moves and deletes by others in those partitions still wait |
 
 A chunk that exceeds the budget is cut before its expensive transaction, so the orders around it release their locks. Only a single transaction is rehearsed.
-One that fits in two rounds, such as a repricing of 100,000 entries, is never restarted, because a restart costs two evaluations too.
+One that fits in eight rounds, such as a repricing or a large delete, is never restarted. The first version rehearsed after two, and kept the last attempt's facts in the heap during the next.
+A run of `ConcurrentEvaluationTest` on a starved machine then timed out. The runs below are of that version.
 
 The first version cut before the first transaction that lacked a fact. In a long outbox of equally expensive ones that was always the first, so each attempt committed one:
 4,000 pairs of a delete and an ensure took 6 s, and 6,000 were not done after 100 s. The scripts were too small to show it. A chunk without a dominant transaction is now halved.

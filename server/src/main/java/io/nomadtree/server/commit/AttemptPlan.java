@@ -34,7 +34,7 @@ record AttemptPlan(Mode mode, @Nullable ReadSet earlierFacts, int clashCount) {
     return new AttemptPlan(mode == Mode.REHEARSED ? Mode.BUDGETED : mode, null, clashCount);
   }
 
-  AttemptPlan withEarlierFacts(ReadSet facts) {
+  AttemptPlan withEarlierFacts(@Nullable ReadSet facts) {
     return new AttemptPlan(mode, facts, clashCount);
   }
 

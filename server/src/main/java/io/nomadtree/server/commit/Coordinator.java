@@ -287,7 +287,10 @@ public final class Coordinator {
   }
 
   private void runAttempt(
-      Upload upload, AttemptPlan plan, CompletableFuture<UploadResponse> result) {
+      Upload upload, AttemptPlan fullPlan, CompletableFuture<UploadResponse> result) {
+    // The callbacks must not keep the facts of the last attempt, for which no memory is reserved.
+    AttemptPlan plan = fullPlan.withEarlierFacts(null);
+    boolean isRetry = fullPlan.earlierFacts() != null;
     AttemptKey key =
         AttemptKey.newBuilder()
             .setShardId(leadership.getShardId())
@@ -307,12 +310,12 @@ public final class Coordinator {
             downShardIds,
             memory.getChainMemory(),
             usage -> reservation.tryGrow(estimateHeapBytes(request, usage)));
-    Supplier<CompletableFuture<?>> firstRound = attempt.createFirstRound(plan.earlierFacts());
+    Supplier<CompletableFuture<?>> firstRound = attempt.createFirstRound(fullPlan.earlierFacts());
     if (plan.mode() == AttemptPlan.Mode.REHEARSAL) {
       rehearsals.add(key);
     }
     runningAttempts.add(key);
-    leadership.execute(() -> batcher.add(key, plan.earlierFacts() != null, firstRound));
+    leadership.execute(() -> batcher.add(key, isRetry, firstRound));
     Futures.onComplete(
         attempt.getResult(),
         leadership.getExecutor(),

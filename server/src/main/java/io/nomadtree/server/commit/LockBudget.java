@@ -16,6 +16,9 @@ final class LockBudget {
   /** Starting again costs at least two evaluations, so the first two are free. */
   private static final int FREE_ROUND_COUNT = 2;
 
+  /** A large delete takes about five rounds, of which a rehearsal would save none. */
+  private static final int UNREHEARSED_ROUND_COUNT = 8;
+
   /** The attempt has ended, and a prefix of its chunk or a rehearsal is to follow. */
   static final class Exceeded extends NomadtreeException {
     private static final long serialVersionUID = 1L;
@@ -54,7 +57,8 @@ final class LockBudget {
   /** Call it before a further round. */
   void chargeRound(int transactionCount) {
     stepCount += evaluationStepCount + STEPS_PER_ROUND;
-    if (++roundCount >= FREE_ROUND_COUNT && stepCount > MAX_STEP_COUNT) {
+    int freeRoundCount = transactionCount == 1 ? UNREHEARSED_ROUND_COUNT : FREE_ROUND_COUNT;
+    if (++roundCount >= freeRoundCount && stepCount > MAX_STEP_COUNT) {
       throw createExceeded(transactionCount);
     }
   }

@@ -2,6 +2,7 @@ package io.nomadtree.server.commit;
 
 import static io.nomadtree.server.commit.LockBudget.MAX_STEP_COUNT;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import java.util.function.IntToLongFunction;
@@ -20,6 +21,17 @@ class LockBudgetTest {
   void cutsBeforeADominantTransaction() {
     assertThat(exceedBudget(index -> index == 7 ? MAX_STEP_COUNT / 3 : 10)).isEqualTo(7);
     assertThat(exceedBudget(index -> index == 7 ? MAX_STEP_COUNT : 10)).isEqualTo(7);
+  }
+
+  @Test
+  void rehearsesOneTransactionOnlyAfterManyRounds() {
+    LockBudget budget = new LockBudget();
+    budget.chargeTransaction(0, 1, 2 * MAX_STEP_COUNT);
+    for (int round = 0; round < 7; round++) {
+      budget.chargeRound(1);
+    }
+
+    assertThatThrownBy(() -> budget.chargeRound(1)).isInstanceOf(LockBudget.Exceeded.class);
   }
 
   /** Runs rounds until the budget ends, and returns the length of the next prefix. */
