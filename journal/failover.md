@@ -36,6 +36,21 @@ The leader must now also have missed a ping.
 | Probe both nodes from the device | A busy node's slow handshake looks like a failure |
 | **Ask a second node, which holds the question for 2.5 s (chosen)** | No false alarm without the cluster's agreement. It costs one more connection for a sync of over 0.3 s that is not queued. It needs the nodes' own addresses |
 
+## Restarts
+
+A restarted follower's first syncs took up to 0.68 s, so it now opens its port only after 300 sample syncs. The warm-up ended only when a rate over 10 s showed real uploads, and
+competed with a backlog until then. It now ends after 100 uploads. Neither gain was measured. The AOT cache was [tried before](jvm-warm-up.md#starting-without-a-warm-up), and not again.
+
+## Measurements
+
+**No run on an idle machine exists yet, so the targets are not shown.** `bench/measure-failover` has the workloads. Its runs with TLS, rules and the archive, on nine cores of a shared machine:
+
+| Run | Result |
+|---|---|
+| 150 syncs/s, load average about 50, before the changes for restarts and overload. The checker passed | Slowest sync: 1.05 s at a pause of 4 s; 0.27 s when the leaderships returned; 0.22 s at a SIGTERM; 0.68 s when that node opened its port. No needless election |
+| 250 syncs/s with a flapping node, load average 200 | Groups on running nodes also changed their leaders. It was stopped before its verdict |
+| 200 syncs/s, load average about 90. The checker passed | The median was 2.4 s and the slowest 18.6 s, so the run shows overload and not the faults |
+
 ## Tests that changed
 
 `FailoverTest` and `IdleGroupTest` required a leader to survive a pause of 1.4 s, which contradicts the target. It must now survive 250 ms, a blocked scheduler for 1.2 s,

@@ -84,3 +84,5 @@ Twelve nodes with heaps of 512 MB used about 60 MB each, but on 8 cores of an ov
 | A placement was computed by a pass over all shards, for each replica four times a second, and for each rejoin request | Once for each map |
 | Each rejoining replica asked every silent witness ten times a second | Twice a second |
 | A call to all shards asked three nodes for each unknown leader, 20 times a second | 64 shards in each sweep |
+
+The start was not repeated after these changes, and the packets at 48 nodes were not counted again.

@@ -37,6 +37,9 @@ final class FailureDetector {
 
   private static final long EXTENSION_MILLIS_PER_WAKE_UP_MILLI = 500;
 
+  /** An overload that needs the whole extension comes in bursts, so it counts for this long. */
+  private static final long SEVERE_OVERLOAD_MILLIS = 60_000;
+
   /** For each tick. The extension halves in about 3.5 s. */
   private static final double EXTENSION_DECAY = 0.98;
 
@@ -54,6 +57,7 @@ final class FailureDetector {
   private final IntConsumer pingSender;
   private final Map<Integer, Peer> peersByNodeId = new ConcurrentSkipListMap<>();
   private long lastTickMillis;
+  private long severeOverloadEndMillis = Long.MIN_VALUE;
   private double extensionMillis;
 
   /** The part of the extension that is due to waits for a core. */
@@ -104,8 +108,14 @@ final class FailureDetector {
     long stallMillis = Math.max(0, nowMillis - lastTickMillis - MAX_TICK_MILLIS);
     lastTickMillis = nowMillis;
     long excessMicros = environment.getWakeUpMicros() - MAX_HEALTHY_WAKE_UP_MICROS;
+    long neededMillis = excessMicros * EXTENSION_MILLIS_PER_WAKE_UP_MILLI / 1000;
+    if (neededMillis >= MAX_EXTENSION_MILLIS) {
+      severeOverloadEndMillis = nowMillis + SEVERE_OVERLOAD_MILLIS;
+    }
     overloadMillis =
-        updateExtension(overloadMillis, excessMicros * EXTENSION_MILLIS_PER_WAKE_UP_MILLI / 1000);
+        updateExtension(
+            overloadMillis,
+            nowMillis < severeOverloadEndMillis ? MAX_EXTENSION_MILLIS : neededMillis);
     extensionMillis = Math.max(overloadMillis, updateExtension(extensionMillis, 2 * stallMillis));
     peersByNodeId
         .values()

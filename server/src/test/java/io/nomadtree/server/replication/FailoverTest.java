@@ -211,6 +211,8 @@ class FailoverTest {
     long term = cluster.awaitLeader().getLeaderTerm();
     simulation.getNodes().forEach(node -> node.getProcess().setWakeUpMicros(4000));
     simulation.runFor(1000);
+    simulation.getNodes().forEach(node -> node.getProcess().setWakeUpMicros(0));
+    simulation.runFor(30_000);
 
     simulation.getNode(1).pause();
     simulation.runFor(1400);
