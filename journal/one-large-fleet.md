@@ -67,3 +67,5 @@ and one of the price list's, so those nodes' calls grow with the fleet.
 
 **What failed.** The servers were released for the budget before the coordinator reported its comparisons of the inbox and of the list of territories. `PartitionedChecker`
 then ran on the copied histories. An attempt to count traffic with 48 nodes on one machine of 8 cores never became stable: starved nodes took their links for failed, relayed, and lost leaderships.
+A second attempt, with commit `3b01d227`, heaps of 320 MB and 12 cores of a busy machine, loaded its data, but completed none of 1,000 syncs in the storm's first 85 s. It was stopped,
+and **its cause is unknown**. So `bench/count-traffic` has figures for at most 12 nodes.
