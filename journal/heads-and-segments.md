@@ -30,3 +30,51 @@ Only the last row of each table was built. The others were rejected by counting 
 |---|---|
 | Index entries | A second form of the truth. A backup without a snapshot misses entries that a merge moves behind its position |
 | **The same records without their replaced field writes** | A backup, an erasure and a rebuild read records only, and the index can point to a block instead of copying it |
+
+One record for each partition and upload was not built. Uploads under a shared lock interleave by timestamp, so a merged record could not be
+found by the range of timestamps that a download asks for. It would save about 37 keys of a sync, and no bytes.
+
+## The migration
+
+Replicas upgrade at different positions of the log, and the leader's heads and segments point to record keys, so all replicas must have the same
+records first. Each therefore applies the earlier entries as their release did (`LegacyApplier`), up to an entry that the first new leader logs. The
+leader then converts packs and index keys through the log, while the shard refuses requests. Serving during the conversion would have kept a
+read path for both old layouts.
+
+`bench/check-upgrade` passed from `11d7d249`, with 37 MB of CSV and three killed starts, and its restore with a third of that. Whether a kill
+hit the conversion itself is not known; `RandomTreeTest` interrupts it between entries. The script's comparison of exports had included the header's
+timestamp, which a restore now raises. The speed of the conversion was not measured.
+
+## Cold reads
+
+`measure-cold-data` with caches of 128 MiB, one run each, on 8 cores of a machine with a load of 20 to 300. The disk is shared, so its counts are upper bounds, and
+the CPU figures are only indications. The runs after the first had no merges and no archived accounts: with them the checker reported five
+verdicts of the back office already before this change, probably because it does not know the imported rows.
+
+| Layout | Territories | Imports | Bytes of an account | Disk reads, cold | CPU ms: cold; warm | Stored for each CSV byte |
+|---|---|---|---|---|---|---|
+| Before | 300 | 4 | 150 KB | 92.9 | 45.6; 27.6 | 0.99 |
+| After | 300 | 4 | 150 KB | 19.4 | 30.4; 22.8 | 0.96 |
+| After | 300 | 2 | 150 KB | 15.5 | 36.5; 31.4 | 0.98 |
+| After | 100 | 4 | 150 KB | 24.9 | 34.8; 25.9 | 1.13 |
+| After | 100 | 4 | 1.5 MB | 30.9 | 38.9; 29.1 | 0.83 |
+
+Fewer syncs share the first reads of the price list, which probably explains the higher counts of 100 territories. The warm-up fleet evicts the cold heads in these runs.
+A stored head had 1.75 KB, of which 1.4 KB were rows. The samples in `pread` of the third run were 29% heads, 25% tails for the first
+download of a reassigned account, 15% recent records, 9% blocks of the price list and 4% links.
+
+The stored bytes did not change, and cannot reach 0.45 this way: the stored upload and the records each take over 0.3 until pruning.
+
+In one profile of `bench/measure-sync` with 5,000 devices, flushes took 4.3% of the nodes' CPU, updating the leaders' partitions 2.6%, adding records on three replicas
+1.3%, and folds 1.5%. It has no counterpart from before the change. The long saturated run and `bench/time-features` were not repeated.
+
+## Failures and wrong guesses
+
+- **Segments held copies of large values, and a step of pruning held each record that it rewrote.** Setting photos of 1 MB to null ended a node
+  in `SmallHeapTest`. A value above 1 KiB now stays in its record, and the earlier records count toward the step's limit.
+- **Each head that was written back also pruned its partition, and merged all of its segments.** By count, a retention of two minutes would then cost more than the syncs, and more
+  as accounts grow. Only a paced pass now prunes a partition that is still written.
+- **Rows kept 256 bytes of earlier versions.** A download reads a stock counter at a watermark 300 ms old, so nearly each sync derived the warehouse's tail. They now keep two seconds.
+- A partition that was read during a restore stayed in the cache, and its eviction would have stored a head without the restored records. A partition now names its tree.
+- A deleted node keeps its ID, parent and name, because work with a base below the horizon still gets a verdict that names the delete. Removed edges also stay, for
+  names that forward and for `expectChildren`, but in pages of their own. A listing of one child among 19,999 deleted ones makes under 10 gets.
