@@ -170,8 +170,10 @@ final class IndexUpdater {
     }
     tops.serialize(head);
     LoadedHead tail = new LoadedHead(PartitionHead.getDefaultInstance());
-    rest.takeCommits(NodeHistory.LATEST, RecordCursor.limitBytes(limits.getStepBytes()))
-        .forEach(tail::addRecord);
+    for (EncodedWrite record;
+        tail.getTailBytes() < limits.getStepBytes() && (record = rest.takeRecord()) != null; ) {
+      tail.addRecord(record);
+    }
     head.setHasLongTail(rest.peekTimestamp() != NodeHistory.LATEST);
     if (head.getHasLongTail()) {
       head.clearSummary();

@@ -3,7 +3,9 @@ package io.nomadtree.server.tree;
 import io.nomadtree.server.proto.HeadSummary;
 import io.nomadtree.server.proto.PartitionHead;
 import io.nomadtree.server.proto.StoredSegment;
+import java.lang.ref.WeakReference;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A {@link PartitionHead} without its rows, extended by the records that followed it. Any thread
@@ -13,6 +15,8 @@ import java.util.List;
 final class LoadedHead {
   private static final int FIXED_HEAP_BYTES = 200;
   private static final int HEAP_BYTES_PER_SEGMENT = 160;
+  private static final WeakReference<PartitionIndex.@Nullable Tail> NO_TAIL =
+      new WeakReference<>(null);
 
   final List<StoredSegment> segments;
   final long indexedThrough;
@@ -26,6 +30,10 @@ final class LoadedHead {
   final PartitionTops tops;
   private final boolean needsSweep;
   private final long sweptThrough;
+
+  /** Concurrent readers share it also if it is too large for the cache. Guarded by this object. */
+  WeakReference<PartitionIndex.@Nullable Tail> lastTail = NO_TAIL;
+
   private final int segmentHeapBytes;
   private final long indexBytes;
   private long through;
@@ -78,6 +86,10 @@ final class LoadedHead {
         + segmentHeapBytes
         + fingerprints.getHeapBytes()
         + recentRecords.getHeapBytes();
+  }
+
+  long getTailBytes() {
+    return tailBytes;
   }
 
   boolean isFoldDue(TreeLimits limits) {

@@ -3,6 +3,7 @@ package io.nomadtree.server.tree;
 import io.nomadtree.server.rpc.Futures;
 import io.nomadtree.server.storage.RangeCursor;
 import io.nomadtree.server.storage.SortedEntries;
+import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -17,7 +18,7 @@ final class PartitionIndex {
   private static final int MAX_DERIVED_BYTES = 16 << 20;
 
   /** The entries of at least the first {@code recordCount} of a head's recent records. */
-  private record Tail(SortedEntries entries, long recordCount) {}
+  record Tail(SortedEntries entries, long recordCount) {}
 
   private record Listing(@Nullable List<ChangeLog.Position> positions, long totalCount) {}
 
@@ -99,9 +100,10 @@ final class PartitionIndex {
       // One reader derives it for all.
       synchronized (head) {
         Tail cached = cache.caches.findIndexPart(head, Tail.class);
-        Tail known = cached != null ? cached : tail;
+        Tail known = cached != null ? cached : head.lastTail.get();
         tail = extendTail(known);
         if (known == null || tail.recordCount != known.recordCount) {
+          head.lastTail = new WeakReference<>(tail);
           cache.caches.putIndexPart(head, tail, tail.entries.estimateHeapBytes());
         }
       }
@@ -115,9 +117,11 @@ final class PartitionIndex {
         queryRecords(
             recent ->
                 new Listing(
-                    known == null
-                        ? recent.listAllFrom(head.indexedThrough + 1, ChangeLog.MAX_GET_COUNT)
-                        : recent.listAfter(known.recordCount),
+                    head.getTailBytes() > MAX_DERIVED_BYTES
+                        ? null
+                        : known == null
+                            ? recent.listAllFrom(head.indexedThrough + 1, ChangeLog.MAX_GET_COUNT)
+                            : recent.listAfter(known.recordCount),
                     recent.getTotalCount()));
     if (known != null && listing.totalCount == known.recordCount) {
       return known;
