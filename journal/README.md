@@ -78,6 +78,7 @@ the [manual](../README.md#documentation) describes today's. [bugs/](bugs) has th
 - [Shared download pages](shared-pages.md)
 - [Live updates: shards publish changed paths, nodes match them](live-updates.md)
 - [The change feed: read the stored decisions, and fence each page](change-feed.md)
+- [Work that asked every shard: notices, batches and fresh reads](shard-fan-out.md)
 - [Finding an order](order-lookup.md)
 - [A SQL mirror](sql-mirror.md)
 - [Reverting commits](revert.md)

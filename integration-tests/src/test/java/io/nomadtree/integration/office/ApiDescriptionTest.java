@@ -39,7 +39,14 @@ class ApiDescriptionTest extends OfficeTestBase {
 
   @Test
   void describesJsonMappingOfProtobufRoutes() {
-    assertThat(admin.post("/v1/read", "{'path':'~/west'}").get("nodes")).hasSize(2);
+    JsonNode page = admin.post("/v1/read", "{'path':'~/west'}");
+    int nodeCount = page.path("nodes").size();
+    // A page ends after a second, also before the second node.
+    while (!page.path("nextPageToken").asText().isEmpty()) {
+      page = admin.post("/v1/read", "{'pageToken':'%s'}", page.get("nextPageToken").asText());
+      nodeCount += page.path("nodes").size();
+    }
+    assertThat(nodeCount).isEqualTo(2);
     assertThat(admin.post("/v1/status", "{}").get("replicas")).isNotEmpty();
     assertThat(admin.post("/v1/transactions/find", "{'maxRecordCount':3}").get("records"))
         .isNotEmpty();
