@@ -63,7 +63,10 @@ and one of the price list's, so those nodes' calls grow with the fleet.
 | Offline work | 89 s | |
 | Storm | 600 s | 18.7 ms of node CPU, 11.3 calls and 37.2 messages for each sync |
 | Audit of the regions | At most 4 minutes | |
-| Listing of 145,684 inbox entries | About 8 minutes | With the default page size. The audit now asks for 1,000 entries; its time was not measured |
+| Listing of about 145,000 inbox entries | About 8 minutes | With the default page size. The audit now asks for 1,000 entries; its time was not measured |
+| Check of 31 parts, 17 GB, with a heap of 29 GB | 681 s | 0 violations in 23,487,418 commits, 145,489 refusals and 863,128 replicas. A first attempt ran out of disk |
+
+The nodes' `verdicts_total` was 0.13% above the history's counts, for commits and refusals alike. Repeated requests probably explain that; it was not confirmed.
 
 **What failed.** The servers were released for the budget before the coordinator reported its comparisons of the inbox and of the list of territories. `PartitionedChecker`
 then ran on the copied histories. An attempt to count traffic with 48 nodes on one machine of 8 cores never became stable: starved nodes took their links for failed, relayed, and lost leaderships.
