@@ -55,12 +55,13 @@ verdicts of the back office already before this change, probably because it does
 |---|---|---|---|---|---|---|
 | Before | 300 | 4 | 150 KB | 92.9 | 45.6; 27.6 | 0.99 |
 | After | 300 | 4 | 150 KB | 19.4 | 30.4; 22.8 | 0.96 |
+| After, with caches of 356 MiB | 1,000 | 4 | 150 KB | 13.8 | 27.8; 24.4 | 0.84 |
 | After | 300 | 2 | 150 KB | 15.5 | 36.5; 31.4 | 0.98 |
 | After | 100 | 4 | 150 KB | 24.9 | 34.8; 25.9 | 1.13 |
 | After | 100 | 4 | 1.5 MB | 30.9 | 38.9; 29.1 | 0.83 |
 
 Fewer syncs share the first reads of the price list, which probably explains the higher counts of 100 territories. The warm-up fleet evicts the cold heads in these runs.
-A stored head had 1.75 KB, of which 1.4 KB were rows. The samples in `pread` of the third run were 29% heads, 25% tails for the first
+A stored head had 1.75 KB, of which 1.4 KB were rows. The samples in `pread` of the run with two imports were 29% heads, 25% tails for the first
 download of a reassigned account, 15% recent records, 9% blocks of the price list and 4% links.
 
 The stored bytes did not change, and cannot reach 0.45 this way: the stored upload and the records each take over 0.3 until pruning.
@@ -74,6 +75,8 @@ In one profile of `bench/measure-sync` with 5,000 devices, flushes took 4.3% of 
   in `SmallHeapTest`. A value above 1 KiB now stays in its record, and the earlier records count toward the step's limit.
 - **Each head that was written back also pruned its partition, and merged all of its segments.** By count, a retention of two minutes would then cost more than the syncs, and more
   as accounts grow. Only a paced pass now prunes a partition that is still written.
+- **A tail that exceeded the cache was derived once for each concurrent reader.** That is the probable cause of one OutOfMemoryError with 24 commits of 10 MB in one partition.
+  Readers now share it. Tails and folds are still in no `MemoryBudget`.
 - **Rows kept 256 bytes of earlier versions.** A download reads a stock counter at a watermark 300 ms old, so nearly each sync derived the warehouse's tail. They now keep two seconds.
 - A partition that was read during a restore stayed in the cache, and its eviction would have stored a head without the restored records. A partition now names its tree.
 - A deleted node keeps its ID, parent and name, because work with a base below the horizon still gets a verdict that names the delete. Removed edges also stay, for
