@@ -13,6 +13,7 @@ import io.nomadtree.server.rpc.ShardRouter;
 import io.nomadtree.server.simulation.MemoryStore;
 import io.nomadtree.server.simulation.Simulation;
 import io.nomadtree.server.time.ClusterTime;
+import io.nomadtree.server.tree.NodeHistory;
 import io.nomadtree.server.tree.TreeCaches;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -24,6 +25,7 @@ final class ReadGateTest {
   private static final long TOKEN = 100;
 
   private final Simulation simulation = new Simulation(1);
+  private Leadership leadership;
   private LockTable lockTable;
   private LockHolder holder;
   private ReadGate gate;
@@ -34,7 +36,7 @@ final class ReadGateTest {
         .addNode(
             process -> {
               ShardState state = new ShardState(new MemoryStore(), new TreeCaches(1 << 20));
-              Leadership leadership =
+              leadership =
                   new Leadership(
                       1,
                       KeyRange.ALL,
@@ -54,6 +56,20 @@ final class ReadGateTest {
     simulation.runFor(1);
     List<LockEntry> locks = List.of(new LockEntry(LockKey.ofPartition(NodeId.ROOT), Lock.WRITE));
     holder = lockTable.grant(AttemptKey.getDefaultInstance(), locks, () -> TOKEN);
+    holder.lowestProposal = TOKEN;
+  }
+
+  @Test
+  void passesUnansweredPrepareWhoseProposalThenExceedsTheRead() {
+    holder.lowestProposal = NodeHistory.LATEST;
+    long timestamp = leadership.issueTimestamp() + (100L << 22);
+
+    CompletableFuture<ReadGate.Admission> read = startRead(timestamp);
+
+    assertThat(holder.waitingReads).isEmpty();
+    assertThat(leadership.issueTimestamp()).isGreaterThan(timestamp);
+    simulation.runFor(100);
+    assertThat(read).isCompleted();
   }
 
   @Test
