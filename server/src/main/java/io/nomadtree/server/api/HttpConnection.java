@@ -33,6 +33,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Reply
   private static final Logger LOGGER = LoggerFactory.getLogger(HttpConnection.class);
   private static final long IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(120);
 
+  /** One read loop can otherwise decode 14,000 pipelined requests, which take 5 MB of heap. */
+  private static final int MAX_WAITING_MESSAGE_COUNT = 32;
+
   private final Channel channel;
   private final Consumer<HttpCall> callHandler;
   private final long stallTimeoutNanos;
@@ -71,6 +74,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Reply
   public void channelRead(ChannelHandlerContext context, Object message) {
     waitingMessages.add((HttpObject) message);
     deliverMessages();
+    if (waitingMessages.size() > MAX_WAITING_MESSAGE_COUNT) {
+      channel.config().setAutoRead(false);
+    }
   }
 
   @Override

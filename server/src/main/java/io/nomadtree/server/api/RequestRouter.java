@@ -53,9 +53,10 @@ final class RequestRouter {
     }
     String path = call.getPath();
     boolean isGet = call.getMethod().equals(HttpMethod.GET);
-    if (isGet && path.equals("/health")) {
+    boolean isGetOrHead = isGet || call.getMethod().equals(HttpMethod.HEAD);
+    if (isGetOrHead && path.equals("/health")) {
       answerProbe(call, true);
-    } else if (isGet && path.equals("/ready")) {
+    } else if (isGetOrHead && path.equals("/ready")) {
       var _ =
           service
               .getStatus(PROBE_PRINCIPAL)

@@ -3,8 +3,14 @@ package io.nomadtree.server.api;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.codec.http.HttpRequestDecoder;
 import java.io.IOException;
 import java.net.Socket;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -44,6 +50,36 @@ class HttpConnectionTest {
         .startsWith("HTTP/1.1 404")
         .contains("\r\n\r\nHTTP/1.1 200")
         .doesNotContain("NOT_FOUND");
+  }
+
+  @Test
+  void answersHeadOnTheProbes() throws IOException {
+    assertThat(sendRequests("HEAD /health HTTP/1.1\n\nHEAD /ready HTTP/1.0\n\n"))
+        .startsWith("HTTP/1.1 200")
+        .contains("\r\n\r\nHTTP/1.0 503")
+        .endsWith("\r\n\r\n");
+  }
+
+  @Test
+  void stopsReadingWithinAReadLoopWhileManyPipelinedRequestsWait() {
+    List<HttpCall> calls = new ArrayList<>();
+    EmbeddedChannel channel = new EmbeddedChannel();
+    channel
+        .pipeline()
+        .addLast(new HttpRequestDecoder(), new HttpConnection(channel, calls::add, 60_000, false));
+    int requestCount = 100;
+
+    channel
+        .pipeline()
+        .fireChannelRead(
+            Unpooled.copiedBuffer("GET /a HTTP/1.1\r\n\r\n".repeat(requestCount), ISO_8859_1));
+    assertThat(channel.config().isAutoRead()).isFalse();
+
+    for (int index = 0; index < requestCount; index++) {
+      calls.get(index).sendResponse(ByteString.EMPTY);
+    }
+    assertThat(channel.config().isAutoRead()).isTrue();
+    channel.finishAndReleaseAll();
   }
 
   @Test
