@@ -67,7 +67,9 @@ public final class BackupLoader {
   public Optional<Epochs> findBegunRestore() {
     List<BackupClient.Reply> shards = readStates();
     if (!awaitsRestore(shards)) {
-      throw createError("a restore needs a new cluster that was created with --for-restore");
+      throw createError(
+          "the cluster awaits no restore: its restore or promotion has finished, or it was not"
+              + " created with --for-restore");
     }
     return findBegunShard(shards).map(BackupLoader::getEpochs);
   }
