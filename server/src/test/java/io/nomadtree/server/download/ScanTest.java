@@ -88,6 +88,8 @@ class ScanTest {
     for (int i = 0; i < 20; i++) {
       writeField("field-" + i, OperationKind.SET, LARGE_VALUE);
     }
+    // A read of this many records waits for the leader's compactor, which the fixture lacks.
+    tree.compactAll(0);
 
     ScanResponse page = runScan(LeaderFixture.startLeader(store, clock), createLogTask(), 16 << 10);
 
