@@ -126,6 +126,15 @@ and all its orders would then wait behind any resent stock count.
 
 The first script for the marker failed with the fix too. Its clerk carried no data, so the retry had never committed.
 
+## A merge lost the mark on its survivor
+
+Restore seed 205008 committed a resent `rename` behind a later `mergeWithChildren` into the same node. The claim in the checker's message suggested the order of epochs, which was a wrong guess.
+A merge marks its survivor with a reference from the node to itself. This merge also copied an ensured child that had a live reference to the survivor. The index key of a reference is its target and its
+operation, so the second write replaced the mark. The same mark makes an import's delete refuse a survivor.
+
+The merge now writes the mark and the references to one target together. Joining them when the index is derived would also repair stored records, but not the index keys that earlier formats stored, and it would
+cost every record a map. `SuccessorScriptTest.renameWaitsForAMergeThatAlsoCopiesAReferenceToItsSurvivor` fails without the fix.
+
 ## Epochs whose clocks were behind
 
 A known issue suspected that a resend can miss a successor after two restores. `EpochOrderScriptTest` showed it in four ways. An `add -5` had committed at 100, and again at 15 in an epoch whose clocks were behind.

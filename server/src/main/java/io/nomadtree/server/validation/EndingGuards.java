@@ -213,9 +213,6 @@ final class EndingGuards {
       effects.replaceHeader(
           pair.source(),
           tree.getHeader(pair.source()).toCombined(writer, pair.source(), pair.destination()));
-      if (!pair.isCopy()) {
-        effects.addPresenceMark(pair.destination(), writer);
-      }
     }
     copyNodes(plan, fieldsBySource, writer);
     plan.moves().stream()
@@ -250,11 +247,18 @@ final class EndingGuards {
     return pair.isCopy() ? BatchingTree.loadTexts(tree, node, fields) : fields;
   }
 
+  /**
+   * Also marks the survivors. A mark and the copied references to its node are one write, because a
+   * second write of one operation for one target would replace the first in the index.
+   */
   private void copyNodes(
       MergePlan plan, Map<NodeId, Map<String, Value>> fieldsBySource, Writer writer) {
     Map<NodeId, List<NodeId>> sourcesByTarget = new LinkedHashMap<>();
     for (MergePlan.Pair pair : plan.pairs()) {
       if (!pair.isCopy()) {
+        sourcesByTarget
+            .computeIfAbsent(pair.destination(), _ -> new ArrayList<>(1))
+            .add(pair.destination());
         continue;
       }
       NodeId copy = pair.destination();

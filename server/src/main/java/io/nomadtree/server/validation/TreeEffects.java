@@ -38,7 +38,7 @@ public interface TreeEffects {
   /**
    * Records that a merge or ensure relied on the live {@code node} without changing it. The record
    * is that of a reference from the node to itself. No device sees it, and the guard of references
-   * passes it because no field has it.
+   * passes it because no field has it. The operation must write no other reference to the node.
    */
   default void addPresenceMark(NodeId node, Writer writer) {
     addReferences(node, List.of(node), writer);

@@ -3,6 +3,7 @@ package io.nomadtree.simulator.deterministic;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nomadtree.client.Bounds;
+import io.nomadtree.client.NodeReference;
 import io.nomadtree.client.TransactionBuilder;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.protocol.GuardFailure;
@@ -221,6 +222,20 @@ class SuccessorScriptTest extends ScriptedTestBase {
     restoreAndSyncInOrder(backup, office, rep);
 
     assertThat(findId("/east/bolt/orders")).isNotNull();
+    assertWaitsFor(rename, merge);
+  }
+
+  @Test
+  void renameWaitsForAMergeThatAlsoCopiesAReferenceToItsSurvivor() {
+    NodeId orders = shareEnsured(acme, "orders");
+    share(tx -> tx.repoint(orders, "payer", NodeReference.live(bolt)));
+    BackupOperator.Backup backup = createBackup();
+    TransactionId rename = commit(rep, tx -> tx.rename(bolt, "archive"));
+    sync(office);
+    TransactionId merge = commit(office, tx -> tx.mergeWithChildren(acme, bolt));
+
+    restoreAndSyncInOrder(backup, office, rep);
+
     assertWaitsFor(rename, merge);
   }
 
