@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The two Unicode forms of one name select one node, through the SDK and the JSON API. */
 class UnicodeNameTest extends OfficeTestBase {
@@ -207,6 +208,37 @@ class UnicodeNameTest extends OfficeTestBase {
     assertThat(result.output()).contains("unconverted", "a sibling has the NFC name");
     admin.commit(formatEnsure("~", MIXED_IN_NFC));
     assertFails(() -> createCaller(MIXED_IN_NFC).getId(stored.toString()), "NOT_AUTHORIZED");
+  }
+
+  @Test
+  void nfcGrantDoesNotOpenAStoredNfdName() {
+    NodeId stored = ensureExactName(openDevice(admin), NodeId.parse(admin.getId("~")), NFD);
+
+    assertFails(() -> createCaller(NFC).getId(stored.toString()), "NOT_AUTHORIZED");
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void refusesASiblingOfAStoredNameInAMixedForm() {
+    ensureExactName(openDevice(admin), NodeId.parse(admin.getId("~")), MIXED);
+
+    assertThat(admin.transact("sibling", formatEnsure("~", MIXED_IN_NFC)).toString())
+        .contains("NAME_TAKEN");
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void mergeWithChildrenLeavesOneFormOfAName() {
+    Device office = openDevice(admin);
+    NodeId westId = NodeId.parse(admin.getId("~/west"));
+    NodeId eastId = NodeId.parse(admin.getId("~/east"));
+    ensureExactName(office, westId, NFD);
+    ensureExactName(office, eastId, NFC);
+
+    office.transact(edit -> edit.mergeWithChildren(eastId, westId));
+    office.sync(SYNC_TIMEOUT);
+
+    assertThat(listChildNames(office, "/west")).filteredOn(List.of(NFC, NFD)::contains).hasSize(1);
   }
 
   private JsonNode runNormalization(String... options) {

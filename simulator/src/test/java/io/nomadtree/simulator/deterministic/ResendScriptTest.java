@@ -236,8 +236,6 @@ class ResendScriptTest extends ScriptedTestBase {
     BackupOperator.Backup backup = createBackup();
     share(tx -> tx.set(acme, "phone", "2"));
     restoreBackup(backup);
-    // While this epoch's clocks are behind the lost commit, that counts as a successor of the edit.
-    simulation.runFor(60_000);
     sync(office);
     TransactionId edit = queue(tx -> tx.set(acme, "phone", "3"));
     upload(rep);
