@@ -138,6 +138,7 @@ the [manual](../README.md#documentation) describes today's. [bugs/](bugs) has th
 - [A checker that computes the one verdict](exact-checker.md)
 - [A model's review of the checker and the changed tests of 0.3.0](checker-review-0.3.0.md)
 - [A model's review of the checker, the boundaries and the changed tests of 0.4.0](checker-review-0.4.0.md)
+- [A model's review of the checker's erasures, parts and epochs, and of the changed tests](checker-review-erasures.md)
 - [Checks of the promises on real processes](promise-review.md)
 - [The scripts of old bugs after the redesign of restores](promise-review-0.4.0.md)
 - [A model's review of validation](validation-review.md)

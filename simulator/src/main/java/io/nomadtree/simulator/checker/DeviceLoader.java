@@ -207,7 +207,8 @@ final class DeviceLoader {
     Erasures erasures = history.getErasures();
     boolean isEqual =
         Verdicts.areEqual(
-            erasures.normalizeVerdict(entry, first), erasures.normalizeVerdict(entry, verdict));
+            erasures.alignVerdict(entry, first, verdict),
+            erasures.alignVerdict(entry, verdict, first));
     if (!isEqual) {
       findings.report(
           Promise.EXACTLY_ONCE,

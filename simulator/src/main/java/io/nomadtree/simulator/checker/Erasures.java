@@ -23,19 +23,17 @@ final class Erasures {
    * Gives {@code entry} the content that the server had to judge, and returns whether that differs
    * from what was sent. Call it once all verdicts are loaded.
    */
-  boolean redactLateWork(TransactionEntry entry, Findings findings) {
+  boolean redactLateWork(TransactionEntry entry) {
     boolean isRedacted = false;
     for (ModelErasure erasure : erasures) {
       Transaction sent = entry.decodeContent();
       Transaction redacted = erasure.redactTransaction(sent);
       ErasureEvent event = erasure.event();
-      if (entry.getTimestamp() <= event.getTimestamp() || redacted.equals(sent)) {
-        continue;
-      }
-      if (entry.getTimestamp() <= event.getThrough()) {
-        // Its shard may not have known the erasure yet, and what it wrote is erased at any time.
-        findings.addUncertainty(event.getTimestamp());
-      } else if (sent.getBase() < event.getTimestamp()) {
+      if (entry.getTimestamp() > event.getTimestamp()
+          && (entry.getTimestamp() > event.getThrough()
+              || event.getRedactedOnArrivalList().contains(entry.getId()))
+          && sent.getBase() < event.getTimestamp()
+          && !redacted.equals(sent)) {
         entry.replaceContent(redacted.toByteString());
         isRedacted = true;
       }
@@ -58,12 +56,18 @@ final class Erasures {
     }
   }
 
-  /** Returns {@code verdict} without what an erasure can have removed from some of its copies. */
-  Verdict normalizeVerdict(TransactionEntry entry, Verdict verdict) {
+  /**
+   * Returns {@code verdict} without the found value and the error message that an erasure has
+   * removed from {@code otherCopy}.
+   */
+  Verdict alignVerdict(TransactionEntry entry, Verdict verdict, Verdict otherCopy) {
     if (erasures.stream().noneMatch(erasure -> erasure.isNamedBy(entry.decodeContent()))) {
       return verdict;
     }
-    Verdict.Builder result = verdict.toBuilder().clearFoundValue();
+    Verdict.Builder result = verdict.toBuilder();
+    if (!otherCopy.hasFoundValue()) {
+      result.clearFoundValue();
+    }
     if (verdict.hasError()) {
       result.getErrorBuilder().clearMessage();
     }
@@ -72,8 +76,27 @@ final class Erasures {
 
   /** Returns whether it is a redacted guard, whose cause the rewritten history no longer shows. */
   boolean isErasedGuard(Operation operation, long base) {
-    return hasErasureAbove(base)
-        && operation.getExpect().getEquals().equals(ModelErasure.FALSE_EXPECTATION);
+    return erasures.stream()
+        .anyMatch(
+            erasure -> erasure.event().getTimestamp() > base && erasure.isRedactedGuard(operation));
+  }
+
+  /** Reports each value that an erasure with {@code timestamp} has left in the current tree. */
+  void checkRemoval(ModelTree tree, long timestamp, Findings findings) {
+    for (ModelErasure erasure : erasures) {
+      if (erasure.event().getTimestamp() == timestamp) {
+        erasure.nodes().stream()
+            .map(tree::findNode)
+            .filter(node -> node != null && node.isLive() && erasure.hasErasedValue(node))
+            .forEach(
+                node ->
+                    findings.reportAt(
+                        timestamp,
+                        Promise.SERIALIZABLE,
+                        "%s still has a value after its erasure at %s"
+                            .formatted(node, Identifiers.formatTimestamp(timestamp))));
+      }
+    }
   }
 
   boolean hasErasureAbove(long timestamp) {

@@ -233,6 +233,7 @@ final class Evaluation {
         holder == null
             ? Identifiers.getEnsuredId(parent.getId(), ensure.getName())
             : holder.getId();
+    requireFreeName(parent, ensure.getName(), nodeId);
     addRedirect(requestedId, nodeId);
     return operation.toBuilder().setEnsure(ensure.toBuilder().setParent(parent.getId())).build();
   }
@@ -513,8 +514,13 @@ final class Evaluation {
   private void requireFreeName(ModelNode parent, String name, @Nullable ByteString claimantId)
       throws InapplicableException {
     ModelNode holder = parent.findLiveChild(name);
+    if (holder != null && holder.getId().equals(claimantId)) {
+      return;
+    }
     for (Normalizer.Form form : List.of(Normalizer.Form.NFC, Normalizer.Form.NFD)) {
-      holder = holder != null ? holder : parent.findLiveChild(Normalizer.normalize(name, form));
+      if (holder == null || holder.getId().equals(claimantId)) {
+        holder = parent.findLiveChild(Normalizer.normalize(name, form));
+      }
     }
     if (holder == null || holder.getId().equals(claimantId)) {
       return;

@@ -138,7 +138,8 @@ final class ExpectedVerdict {
       failure = createWaitingVerdict(new CauseSearch(tree, chain, evaluation).listWaitingCauses());
     } else {
       failure = createGuardVerdict(new CauseSearch(tree, chain, evaluation).findCause());
-      if (history.getErasures().isErasedGuard(chain.getOperation(), chain.getBase())) {
+      if (failedGuard.kind() == GuardFailure.PREDICATE_FALSE
+          && history.getErasures().isErasedGuard(chain.getOperation(), chain.getBase())) {
         alternatives.add(createGuardVerdict(new CauseSearch.NoCause()));
       }
     }

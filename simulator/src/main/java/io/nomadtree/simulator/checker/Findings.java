@@ -76,11 +76,6 @@ final class Findings {
   /** Notes a transaction without a verdict, which may have committed above {@code timestamp}. */
   void addUndecided(long timestamp) {
     undecidedCount++;
-    addUncertainty(timestamp);
-  }
-
-  /** Notes that the history does not determine the state above {@code timestamp}. */
-  void addUncertainty(long timestamp) {
     certainTimestamp = Math.min(certainTimestamp, timestamp);
   }
 

@@ -64,7 +64,7 @@ final class HistoryIndex {
   void redactLateWork(Findings findings) {
     for (List<TransactionEntry> sameId : transactions.values()) {
       for (TransactionEntry entry : sameId) {
-        if (erasures.redactLateWork(entry, findings)) {
+        if (erasures.redactLateWork(entry)) {
           views.remove(entry.getId());
           findings.addCount(Findings.Counter.REDACTED_TRANSACTIONS, 1);
         }

@@ -21,7 +21,7 @@ import java.util.Set;
  * @param rewrittenTimeNanos no read that starts later returns an erased value
  */
 record ModelErasure(ErasureEvent event, Set<ByteString> nodes, long rewrittenTimeNanos) {
-  static final Value FALSE_EXPECTATION = Value.newBuilder().setText("(erased)").build();
+  private static final Value FALSE_EXPECTATION = Value.newBuilder().setText("(erased)").build();
 
   static ModelErasure of(HistoryEvent event) {
     return new ModelErasure(
@@ -52,6 +52,16 @@ record ModelErasure(ErasureEvent event, Set<ByteString> nodes, long rewrittenTim
             .filter(FieldOperation::isFieldOperation)
             .map(FieldOperation::of)
             .anyMatch(access -> erasesField(access.nodeId(), access.field()));
+  }
+
+  boolean isRedactedGuard(Operation operation) {
+    Expect expect = operation.getExpect();
+    return expect.getEquals().equals(FALSE_EXPECTATION)
+        && erasesField(expect.getNode(), expect.getField());
+  }
+
+  boolean hasErasedValue(ModelNode node) {
+    return node.getValues().keySet().stream().anyMatch(field -> erasesField(node.getId(), field));
   }
 
   Node redactNode(Node node) {

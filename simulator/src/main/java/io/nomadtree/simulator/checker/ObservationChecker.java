@@ -9,10 +9,15 @@ import io.nomadtree.protocol.Subscription;
 import io.nomadtree.simulator.checker.Findings.Counter;
 import io.nomadtree.simulator.checker.Grants.Permission;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * Compares replicas, reads and downloads with the model, which is at their timestamp.
@@ -111,8 +116,8 @@ record ObservationChecker(
     }
     if (checkContent(read, selection, event.getDigest(), event.getNodesList())
         && event.getNodesCount() > 0
-        && !erasures.hasErasureAbove(read.timestamp())
-        && !listIds(event.getNodesList()).equals(listIds(selection.listNodes()))) {
+        && !listIds(event.getNodesList()).equals(listIds(selection.listNodes()))
+        && !hasErasedName(selection.listNodes(), read.timestamp())) {
       report(read, Promise.SERIALIZABLE, "the nodes are not in pre-order by name and ID");
     }
     freshness.addSnapshot(describe(read), selection, read.timestamp(), read.startTimeNanos());
@@ -147,16 +152,45 @@ record ObservationChecker(
     return false;
   }
 
+  /** An erasure changes a name, and with it the order of a read. */
+  private boolean hasErasedName(List<Node> nodes, long timestamp) {
+    List<Node> redacted = erasures.redactNodes(nodes, timestamp, Long.MAX_VALUE);
+    return IntStream.range(0, nodes.size())
+        .anyMatch(index -> !nodes.get(index).getName().equals(redacted.get(index).getName()));
+  }
+
   /** While the history is rewritten, each node can still have its erased values. */
   private boolean isEqualUpToErasures(
       Observation observation, List<Node> expected, long digest, List<Node> nodes) {
     long timestamp = observation.timestamp();
     if (!nodes.isEmpty()) {
       return hashRedacted(nodes, timestamp, Long.MAX_VALUE)
-          == hashRedacted(expected, timestamp, Long.MAX_VALUE);
+              == hashRedacted(expected, timestamp, Long.MAX_VALUE)
+          && hasOnlyWrittenValues(nodes, expected);
     }
     return digest == ReplicaDigest.hashNodes(expected)
         || digest == hashRedacted(expected, timestamp, Long.MAX_VALUE);
+  }
+
+  /** Returns whether each field of {@code nodes} is as expected, and each name too, or its ID. */
+  private static boolean hasOnlyWrittenValues(List<Node> nodes, List<Node> expected) {
+    Map<ByteString, Node> expectedById = new HashMap<>();
+    expected.forEach(node -> expectedById.put(node.getId(), node));
+    for (Node node : nodes) {
+      Node original = expectedById.getOrDefault(node.getId(), Node.getDefaultInstance());
+      if ((!node.getName().equals(original.getName())
+              && !node.getName().equals(Identifiers.formatNodeId(node.getId())))
+          || !hashFields(original).containsAll(hashFields(node))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static Set<Long> hashFields(Node node) {
+    return node.getFieldsList().stream()
+        .map(field -> ReplicaDigest.hashField(node.getId(), field.getName(), field.getValue()))
+        .collect(Collectors.toSet());
   }
 
   private void checkErasedValues(

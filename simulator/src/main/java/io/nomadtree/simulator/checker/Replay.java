@@ -89,6 +89,7 @@ final class Replay {
       } else {
         verdictChecker.replayTransaction(chain);
       }
+      history.getErasures().checkRemoval(tree, entry.getTimestamp(), findings);
     }
     observations.forEach(observationChecker::checkObservation);
 

@@ -25,6 +25,7 @@ final class DecisionTap {
 
   private final Map<TransactionId, TransactionRecord> retries = new LinkedHashMap<>();
   private final Map<TransactionId, TransactionRecord> removals = new LinkedHashMap<>();
+  private final Map<TransactionId, Boolean> isRedactedOnArrivalById = new LinkedHashMap<>();
   private boolean isEnabled;
   private boolean hasWaitingWork;
 
@@ -58,6 +59,11 @@ final class DecisionTap {
     return List.copyOf(removals.values());
   }
 
+  /** Returns the transactions whose first stored form was already redacted. */
+  List<TransactionId> listRedactedOnArrival() {
+    return isRedactedOnArrivalById.keySet().stream().filter(isRedactedOnArrivalById::get).toList();
+  }
+
   /** Returns whether any transaction has ever got {@code BASE_LOST}. */
   boolean hasWaitingWork() {
     return hasWaitingWork;
@@ -66,6 +72,8 @@ final class DecisionTap {
   private void addTransaction(StoredTransaction stored) {
     hasWaitingWork |= stored.getVerdict().getError().getCode() == ErrorCode.BASE_LOST;
     Transaction transaction = Messages.parse(Transaction.parser(), stored.getTransaction());
+    isRedactedOnArrivalById.putIfAbsent(
+        transaction.getId(), transaction.getMetadata().getIsRedacted());
     TransactionRecord record =
         TransactionRecord.newBuilder()
             .setTransaction(transaction)

@@ -150,6 +150,7 @@ final class SimulatedFleet {
         ErasureEvent.newBuilder()
             .setTimestamp(document.getErasure().getTimestamp())
             .setThrough(redaction.getThrough())
+            .addAllRedactedOnArrival(cluster.getCoverage().getDecisions().listRedactedOnArrival())
             .addAllFields(document.getErasure().getFieldsList());
     redaction.listNodes().forEach(node -> event.addNodes(node.toBytes()));
     cluster.getCoverage().getDecisions().listRemovals().stream()

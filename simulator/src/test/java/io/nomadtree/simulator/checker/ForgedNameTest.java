@@ -1,0 +1,91 @@
+package io.nomadtree.simulator.checker;
+
+import static io.nomadtree.protocol.GuardFailure.NAME_TAKEN;
+import static io.nomadtree.simulator.checker.Operations.ensure;
+import static io.nomadtree.simulator.checker.Operations.insert;
+import static io.nomadtree.simulator.checker.Operations.merge;
+import static io.nomadtree.simulator.checker.Operations.mergeWithChildren;
+import static io.nomadtree.simulator.checker.Operations.move;
+import static io.nomadtree.simulator.checker.Operations.rename;
+import static io.nomadtree.simulator.checker.Scenario.ACME;
+import static io.nomadtree.simulator.checker.Scenario.ACME_CONTACT;
+import static io.nomadtree.simulator.checker.Scenario.BOLT;
+import static io.nomadtree.simulator.checker.Scenario.TERMS;
+import static io.nomadtree.simulator.checker.Scenario.getEnsuredId;
+
+import com.google.protobuf.ByteString;
+import io.nomadtree.simulator.checker.Scenario.Upload;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Commits that give a node another Unicode form of a sibling's name. */
+class ForgedNameTest {
+  private static final String NFC = "K\u00f6ln-S\u00fcd";
+  private static final String NFD = "Ko\u0308ln-Su\u0308d";
+  private static final String MIXED = "K\u00f6ln-Su\u0308d";
+
+  private final Scenario scenario = new Scenario();
+  private final Scenario.Device office = scenario.addDevice("office");
+  private final Scenario.Device rep = scenario.addDevice("rep");
+
+  @ParameterizedTest
+  @CsvSource({"insert, true", "insert, false", "ensure, true", "move, true", "rename, false"})
+  void reportsASiblingInTheOtherForm(String kind, boolean isStoredInNfd) {
+    String name = isStoredInNfd ? NFC : NFD;
+    ByteString movable = rep.commit(insert(BOLT, name)).getNodeId(0);
+    office.commit(insert(ACME, isStoredInNfd ? NFD : NFC));
+
+    rep.commit(
+        switch (kind) {
+          case "insert" -> insert(ACME, name);
+          case "ensure" -> ensure(ACME, name);
+          case "move" -> move(movable, ACME);
+          default -> rename(ACME_CONTACT, name);
+        });
+
+    scenario.assertJudged(false);
+  }
+
+  @Test
+  void acceptsARenameToAnotherFormOfTheOwnName() {
+    rep.commit(rename(ACME_CONTACT, NFD));
+    rep.commit(rename(ACME_CONTACT, NFC));
+
+    scenario.assertPasses();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void requiresAForwardedEnsureToFindTheNameFree(boolean isRefused) {
+    office.commit(merge(TERMS, BOLT));
+    Upload sibling = office.commit(insert(BOLT, NFD));
+
+    Upload forwarded = rep.send(ensure(TERMS, NFC));
+    if (isRefused) {
+      forwarded.refuse(NAME_TAKEN, sibling.getOperation(0));
+    } else {
+      forwarded
+          .addRedirect(0, TERMS, BOLT)
+          .addRedirect(0, getEnsuredId(TERMS, NFC), getEnsuredId(BOLT, NFC))
+          .commit();
+    }
+
+    scenario.assertJudged(isRefused);
+  }
+
+  /**
+   * A merge with children compares names by their bytes, and so can put both forms side by side.
+   */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void letsANodeBesideTheOtherFormOnlyKeepItsName(boolean keepsName) {
+    ByteString composed = rep.commit(insert(BOLT, NFC), insert(TERMS, NFD)).getNodeId(0);
+    rep.commit(mergeWithChildren(TERMS, BOLT));
+
+    rep.commit(rename(composed, keepsName ? NFC : MIXED));
+
+    scenario.assertJudged(keepsName);
+  }
+}
