@@ -57,6 +57,20 @@ An erasure has two timestamps. `timestamp` is the removal, and `through` is when
 - The JSON API stopped calling `NodeCore.read`, and lost the marks. `ErasureApiTest` caught it.
 - From reading only: LevelDB does not rewrite its last level in a manual compaction, so the TypeScript store forces an overlap and compacts twice.
 
+## Names in a subscription
+
+A model's test on a cluster subscribed one device to `/west/NAME`, erased that account, and synced after the rewrite. The device kept the account with its values, and the report counted it as done.
+A delta resolves the previous scope by name at the device's watermark, where the name no longer existed. All earlier tests had subscribed to `/`.
+
+| Option | Result |
+|---|---|
+| Every device downloads its whole scope after an erasure of a subtree | Right, but one erasure would cost 30,000 whole downloads |
+| Compare with the anchors in the cursor | Misses exclusions, and has to be repeated for a changed scope |
+| **The shard refuses a delta that misses a previous name in a partition with a later erasure** | `ErasedNames`. The download starts again as after pruning. A path that never existed there costs a needless whole download |
+
+The feed has the same cause, but its cursor names no node, so it remains a known issue. The mirror checks with each batch that its top node existed.
+It also missed an erasure that a restore had repeated, which has no transaction, if its cursor was below the cut. It now copies a snapshot in each new epoch.
+
 ## Cost
 
 One run each, on a machine whose load was about 300, so the times are upper bounds.
@@ -71,7 +85,7 @@ Not measured: a sync whose base is below an erasure, a device's rewrite, and a c
 ## Open
 
 - A pass scans all stored transactions and compacts all files. A list of transactions by node, and compaction of ranges, would make it proportional to the erasure.
-- The files of IndexedDB were not searched.
+- In Chromium, a search found the outbox's values in the log of IndexedDB. The purge now starts a compaction, which removes them from a small store. Large stores and other browsers were not searched.
 - A standby cluster keeps the values until it is promoted or replaced. The report only says so.
 - `diff` shows no mark for an erased value.
 - Attachments are not built. Their objects will need a step here, and must survive a restore into another archive location.

@@ -16,6 +16,10 @@
 Sparing later edits fact by fact is right for a price list, but not for an order: if its line was amended, the order stays, and reversing its `add` would refund it.
 So additions are reversed only if every node that the commit inserted is deleted.
 
+The first version reversed an addition whatever had happened since. A model's test on a cluster added 50 to a stock of 10, counted 7, and reverted the addition: the stock was -43.
+Sparing it after any later `set` would also spare it in a period whose own `set` has just been reverted. So the shard sums the later additions, and the revert
+goes ahead only if they explain the whole change since. That reads each later version of the field.
+
 An inserted node's ID derives from its transaction, and a tombstone is final. So undoing a delete makes a copy. Reviving the ID would need a new operation in the protocol,
 in both SDKs and in the checker, and was not tried.
 

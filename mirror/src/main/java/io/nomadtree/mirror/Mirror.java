@@ -11,7 +11,9 @@ import io.nomadtree.server.runtime.Failures;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -27,6 +29,15 @@ public final class Mirror {
 
   /** A mirror that is behind shares one SQL transaction among so many pages of the feed. */
   private static final int MAX_PAGES_PER_TRANSACTION = 3;
+
+  /** The tables need a new snapshot, although the feed continues. */
+  private static final class StaleTablesException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    StaleTablesException(String message) {
+      super(message);
+    }
+  }
 
   private final ClusterEndpoint cluster;
   private final Mapping mapping;
@@ -82,6 +93,9 @@ public final class Mirror {
         }
         reportProblem("reading an incomplete page of the feed again");
         Thread.sleep(RETRY_DELAY);
+      } catch (StaleTablesException e) {
+        reportProblem(String.valueOf(e.getMessage()));
+        needsCopy = true;
       } catch (NomadtreeException e) {
         if (e.getCode() != ErrorCode.CURSOR_INVALID && e.getCode() != ErrorCode.HISTORY_PRUNED) {
           throw e;
@@ -125,7 +139,7 @@ public final class Mirror {
     }
     database.commit();
     try (FeedPages pages = new FeedPages(createClient(), topPath, state.cursor(), isFollowing)) {
-      followFeed(schema, pages, applier, state.timestamp());
+      followFeed(schema, client, pages, applier, state);
     }
   }
 
@@ -145,6 +159,7 @@ public final class Mirror {
   private void copySnapshot(
       Schema schema, JsonClient client, SubtreeCopier copier, EventApplier applier)
       throws IOException, SQLException, InterruptedException {
+    schema.saveEpoch(readTopNode(client, "latest").get("epoch").textValue());
     String timestamp = copier.copySubtree(topPath, mapping.getTopNames(), "latest");
     // Only a page of the feed has a cursor.
     JsonNode page = client.get("/v1/feed", Map.of("from", timestamp, "path", topPath, "limit", 1));
@@ -174,18 +189,56 @@ public final class Mirror {
     }
   }
 
-  private void followFeed(Schema schema, FeedPages pages, EventApplier applier, String timestamp)
+  private void followFeed(
+      Schema schema, JsonClient client, FeedPages pages, EventApplier applier, Schema.State state)
       throws IOException, SQLException, InterruptedException {
+    String timestamp = state.timestamp();
     JsonNode page;
     do {
-      JsonNode lastEvent = null;
-      int pageCount = 0;
+      List<JsonNode> batch = new ArrayList<>();
       do {
         page = pages.takePage();
-        lastEvent = applyPage(page, applier, lastEvent);
-      } while (++pageCount < MAX_PAGES_PER_TRANSACTION && pages.hasQueuedPage());
+        batch.add(page);
+      } while (batch.size() < MAX_PAGES_PER_TRANSACTION && pages.hasQueuedPage());
+      checkNoErasureIsMissed(schema, client, timestamp, state.epoch());
+      JsonNode lastEvent = null;
+      for (JsonNode each : batch) {
+        lastEvent = applyPage(each, applier, lastEvent);
+      }
       timestamp = commitBatch(schema, applier, page, lastEvent, timestamp);
     } while (isFollowing || page.get("hasMore").booleanValue());
+  }
+
+  /**
+   * Two erasures have no event in the feed of {@code topPath}: one that a restore has repeated, and
+   * one that has replaced a name in that path. Call it after the pages were read.
+   *
+   * @param timestamp that at which the tables equal the tree
+   */
+  private void checkNoErasureIsMissed(
+      Schema schema, JsonClient client, String timestamp, String epoch)
+      throws IOException, SQLException, InterruptedException {
+    JsonNode top;
+    try {
+      top = readTopNode(client, timestamp);
+    } catch (NomadtreeException e) {
+      // The last event can be older than the cursor, and pruned.
+      if (e.getCode() != ErrorCode.HISTORY_PRUNED) {
+        throw e;
+      }
+      top = readTopNode(client, "latest");
+    }
+    if (!top.get("epoch").textValue().equals(epoch)) {
+      throw new StaleTablesException("a restore of the cluster can have repeated an erasure");
+    }
+    if (top.get("nodes").isEmpty() && !schema.listSampleIds(mapping).isEmpty()) {
+      throw new StaleTablesException("the mirrored subtree no longer exists");
+    }
+  }
+
+  private JsonNode readTopNode(JsonClient client, String at)
+      throws IOException, InterruptedException {
+    return client.get("/v1/nodes", Map.of("node", topPath, "at", at, "depth", 0));
   }
 
   /** Returns the last event of {@code page}, or else {@code lastEvent}. */

@@ -16,8 +16,12 @@ import org.jspecify.annotations.Nullable;
 record Schema(Database database) {
   private static final int SAMPLE_NODE_COUNT = 5;
 
-  /** The rows equal the tree at {@code timestamp}, and the feed continues at {@code cursor}. */
-  record State(String mappingDocument, String cursor, String timestamp) {}
+  /**
+   * The rows equal the tree at {@code timestamp}, and the feed continues at {@code cursor}.
+   *
+   * @param epoch that of the cluster when the snapshot was copied
+   */
+  record State(String mappingDocument, String cursor, String timestamp, String epoch) {}
 
   /** Takes the lock of the schema until the connection ends. Returns false if another has it. */
   boolean tryLock() throws SQLException {
@@ -40,12 +44,20 @@ record Schema(Database database) {
     }
     @Nullable String[] cells =
         database
-            .queryRows("SELECT mapping, cursor, timestamp FROM " + getStateTable(), List.of())
+            .queryRows(
+                "SELECT mapping, cursor, timestamp, epoch FROM " + getStateTable(), List.of())
             .getFirst();
     return new State(
         Objects.requireNonNull(cells[0]),
         Objects.requireNonNull(cells[1]),
-        Objects.requireNonNull(cells[2]));
+        Objects.requireNonNull(cells[2]),
+        Objects.requireNonNull(cells[3]));
+  }
+
+  void saveEpoch(String epoch) throws SQLException {
+    database.execute(
+        "UPDATE %s SET epoch = (SELECT unnest(?))".formatted(getStateTable()),
+        List.of(List.of(epoch)));
   }
 
   /** Commits the transaction. {@code commitTime} is null if it has applied no event. */
@@ -89,7 +101,7 @@ record Schema(Database database) {
     }
     database.execute(
         """
-        CREATE TABLE %s (mapping text NOT NULL, cursor text, timestamp text,
+        CREATE TABLE %s (mapping text NOT NULL, cursor text, timestamp text, epoch text,
           last_commit_at timestamptz, updated_at timestamptz)
         """
             .formatted(getStateTable()));

@@ -224,6 +224,51 @@ class MirrorTest {
   }
 
   @Test
+  void followsTheErasureOfANameInItsOwnPath() throws Exception {
+    Path mapping = writeMapping("'account':{'path':'/secret/**',%s}".formatted(COLUMNS));
+    commit(tx -> tx.insert(NodeId.ROOT, "secret", Map.of("x", "erased")));
+    runMirror(mapping).assertSuccess();
+    CommandResult.runCommand("erase", "/secret", "--reason", "1", "--cluster", clusterDirectory)
+        .assertSuccess();
+    JsonClient api = new JsonClient(cluster.getEndpoint());
+    while (api.get("/v1/feed", Map.of()).toString().contains("secret")) {
+      Thread.sleep(50);
+    }
+    commit(tx -> tx.insert(NodeId.ROOT, "secret", Map.of("x", "new")));
+
+    runMirror(mapping).assertSuccess();
+
+    assertThat(postgres.queryRows("SELECT x FROM nomadtree.account")).containsExactly("new");
+  }
+
+  @Test
+  void followsAnErasureWhoseRemovalARestoreHasLost() throws Exception {
+    Path mapping = writeMapping(WHOLE_TREE);
+    commit(tx -> tx.insert(NodeId.ROOT, "kept", Map.of("x", "secret", "count", 1)));
+    runMirror(mapping).assertSuccess();
+    Path backup = directory.resolve("backup");
+    CommandResult.runCommand("backup", backup, "--cluster", clusterDirectory).assertSuccess();
+    CommandResult.runCommand(
+            "erase", "/kept", "--fields", "x", "--reason", "1", "--cluster", clusterDirectory)
+        .assertSuccess();
+    Path erasures =
+        Files.writeString(
+            directory.resolve("erasures.json"),
+            CommandResult.runCommand("erasures", "export", "--cluster", clusterDirectory).output());
+    cluster.close();
+    startCluster("restored", new ClusterOrigin(true, clusterDirectory));
+    CommandResult.runCommand(
+            "restore", backup, "--erasures", erasures, "--cluster", clusterDirectory)
+        .assertSuccess();
+
+    runMirror(mapping).assertSuccess();
+
+    assertThat(postgres.queryRows("SELECT x, count FROM nomadtree.every"))
+        .containsExactly("null|1");
+    assertThat(runMirror(mapping).assertSuccess()).doesNotContain("copying a snapshot");
+  }
+
+  @Test
   void refusesAnotherCluster() throws Exception {
     Path mapping = writeMapping(WHOLE_TREE);
     commit(tx -> tx.insert(NodeId.ROOT, "first", Map.of()));

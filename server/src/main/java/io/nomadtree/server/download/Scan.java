@@ -41,6 +41,7 @@ final class Scan {
   private final StepCache cache;
   private final long leadershipId;
   private final PartitionLimiter limiter;
+  private final ErasedNames erasedNames;
   private final LongPredicate isOnThisShard;
   private final Deque<ScanTask> tasks;
   private final List<ScanTask> foreignTasks = new ArrayList<>();
@@ -66,7 +67,9 @@ final class Scan {
       StepCache cache,
       long leadershipId,
       PartitionLimiter limiter,
+      ErasedNames erasedNames,
       LongPredicate isOnThisShard) {
+    this.erasedNames = erasedNames;
     this.request = request;
     this.state = state;
     this.cache = cache;
@@ -158,7 +161,10 @@ final class Scan {
       } else if (mayHaveLaterCommits && filter.getChangeBound(placementKey) > request.getTo()) {
         response.setHasLaterCommit(true);
       } else if (!DeltaScanner.isUnchanged(task, filter, request.getFrom())) {
-        StepRunner.Shared cached = isSnapshotRead() ? null : runner.findCached(task);
+        StepRunner.Shared cached =
+            isSnapshotRead() || erasedNames.canAffect(task, request.getFrom())
+                ? null
+                : runner.findCached(task);
         if (cached != null) {
           addDownloadResult(task, cached);
         } else if (!mayRead || !requestPermit(placementKey)) {
@@ -169,6 +175,7 @@ final class Scan {
         } else {
           changes.ensureCapacity(EXPECTED_CHANGE_BYTES);
           addDownloadResult(task, runner.run(task));
+          erasedNames.checkResult(task, reader, request.getFrom());
         }
       }
     }

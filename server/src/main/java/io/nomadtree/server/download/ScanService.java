@@ -36,8 +36,11 @@ public final class ScanService {
   private final StepCache cache;
   private final long leadershipId;
   private final PartitionLimiter limiter;
+  private final ErasedNames erasedNames;
 
-  public ScanService(Leadership leadership, ReadGate gate, StepCache cache) {
+  public ScanService(
+      Leadership leadership, ReadGate gate, StepCache cache, ErasedNames erasedNames) {
+    this.erasedNames = erasedNames;
     this.leadership = leadership;
     this.gate = gate;
     this.cache = cache;
@@ -65,6 +68,7 @@ public final class ScanService {
             cache,
             leadershipId,
             limiter,
+            erasedNames,
             leadership.getRange()::contains);
     // The scan has read the shard's clock, which is current if the leadership is confirmed later.
     return request.getNeedsClock()

@@ -29,6 +29,7 @@ import java.util.SequencedCollection;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,6 +44,7 @@ final class ErasureRegistry {
       NavigableMap<Long, StoredErasure> erasuresById,
       Map<Long, List<StoredErasure>> erasuresByPartition,
       NavigableMap<Long, StoredErasure> erasuresByRevision,
+      Map<Long, Long> lastNameErasuresByPartition,
       long lastTimestamp,
       boolean hasUnrewritten) {}
 
@@ -74,11 +76,16 @@ final class ErasureRegistry {
     erasures.forEach(erasure -> byId.put(erasure.getId(), erasure));
     Map<Long, List<StoredErasure>> byPartition = new HashMap<>();
     NavigableMap<Long, StoredErasure> byRevision = new TreeMap<>();
+    Map<Long, Long> lastNameErasures = new HashMap<>();
     long lastTimestamp = 0;
     boolean hasUnrewritten = false;
     for (StoredErasure erasure : byId.values()) {
       for (long key : erasure.getPlacementKeysList()) {
         byPartition.computeIfAbsent(key, _ -> new ArrayList<>(1)).add(erasure);
+      }
+      if (erasure.getFieldsCount() == 0) {
+        Stream.concat(erasure.getPlacementKeysList().stream(), erasure.getParentKeysList().stream())
+            .forEach(key -> lastNameErasures.merge(key, erasure.getTimestamp(), Math::max));
       }
       if (erasure.getRevision() != 0) {
         byRevision.put(erasure.getRevision(), erasure);
@@ -86,7 +93,8 @@ final class ErasureRegistry {
       hasUnrewritten |= erasure.getRevision() == 0;
       lastTimestamp = Math.max(lastTimestamp, erasure.getTimestamp());
     }
-    return new Index(byId, byPartition, byRevision, lastTimestamp, hasUnrewritten);
+    return new Index(
+        byId, byPartition, byRevision, lastNameErasures, lastTimestamp, hasUnrewritten);
   }
 
   @Nullable StoredErasure findErasure(long id) {
@@ -117,6 +125,10 @@ final class ErasureRegistry {
 
   List<StoredErasure> listInPartition(long placementKey) {
     return index.erasuresByPartition.getOrDefault(placementKey, List.of());
+  }
+
+  long findLastNameErasure(long placementKey) {
+    return index.lastNameErasuresByPartition.getOrDefault(placementKey, 0L);
   }
 
   /** Returns the highest {@code timestamp} of an erasure, or 0. */

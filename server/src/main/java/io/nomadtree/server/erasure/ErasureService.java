@@ -107,6 +107,11 @@ public final class ErasureService {
     eraser.requestPass();
   }
 
+  /** Returns the timestamp of the last erasure of names in a partition, or 0. Thread-safe. */
+  public long findLastNameErasure(long placementKey) {
+    return registry.findLastNameErasure(placementKey);
+  }
+
   /** Passes {@code request} to {@code coordinator} without erased values. */
   public CompletableFuture<UploadResponse> filterUpload(
       UploadRequest request,

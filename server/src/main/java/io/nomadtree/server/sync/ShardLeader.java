@@ -17,6 +17,7 @@ import io.nomadtree.server.commit.DecisionListeners;
 import io.nomadtree.server.commit.EvaluationMemory;
 import io.nomadtree.server.commit.TransactionFinder;
 import io.nomadtree.server.download.ClusterClock;
+import io.nomadtree.server.download.ErasedNames;
 import io.nomadtree.server.download.ScanService;
 import io.nomadtree.server.download.StepCache;
 import io.nomadtree.server.erasure.ErasureService;
@@ -119,7 +120,6 @@ final class ShardLeader {
             shared.evaluationMemory);
     ReadGate gate = new ReadGate(leadership, participant, router);
     leases = new LeaseService(leadership, participant, gate);
-    scans = new ScanService(leadership, gate, shared.stepCache);
     devices = new DeviceRegistry(leadership, gate, coordinator, shared.retention);
     maintainer = new PartitionMaintainer(leadership, gate);
     pruner = new Pruner(leadership, maintainer);
@@ -161,6 +161,9 @@ final class ShardLeader {
                 pruner,
                 redaction -> indexes.eraseEntries(redaction::erasesField, redaction.getThrough())),
             backups::awaitsRestore);
+    scans =
+        new ScanService(
+            leadership, gate, shared.stepCache, new ErasedNames(erasures::findLastNameErasure));
     if (!backups.awaitsRestore()) {
       new HeadPreloader(leadership).start();
     }

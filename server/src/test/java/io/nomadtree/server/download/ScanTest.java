@@ -134,7 +134,13 @@ class ScanTest {
             .build();
     Scan scan =
         new Scan(
-            request, leader.leadership().getState(), cache, 1, new PartitionLimiter(1), _ -> true);
+            request,
+            leader.leadership().getState(),
+            cache,
+            1,
+            new PartitionLimiter(1),
+            new ErasedNames(_ -> 0),
+            _ -> true);
     assertThat(scan.run(leader.awaitResult(leader.gate().admit(clock, PLACEMENT_KEY)), true))
         .isInstanceOf(Scan.Finished.class);
     return scan.finish();

@@ -30,6 +30,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Erasures on a running cluster. Each script searches all disks, the archive and the devices. */
@@ -119,6 +120,27 @@ class ErasureScriptTest extends ErasureTestBase {
     assertThat(addSubscriber().getMonitor().listReplica())
         .extracting(Node::getName)
         .containsExactlyInAnyOrder("", "west", "bolt", "moved");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"'', false", "/contact, false", "'', true"})
+  void reachesADeviceThatSubscribesByAnErasedName(String suffix, boolean changesScope) {
+    String path = "/west/" + SECRET + "-name" + suffix;
+    SimulatedDevice portal = addDevice();
+    portal.getDevice().subscribe(path, "/west/bolt");
+    sync(portal);
+    assertThat(listCopies(store, SECRET + "-email"))
+        .contains("device: " + portal.getPrincipal().subject());
+    StoredErasure erasure = operator.awaitRewrite(operator.erase(customer));
+    if (changesScope) {
+      portal.getDevice().subscribe("/west/bolt");
+    }
+
+    complete(erasure);
+
+    assertThat(portal.getMonitor().listReplica())
+        .extracting(Node::getName)
+        .containsExactlyInAnyOrder("", "west", "bolt");
   }
 
   @Test
