@@ -50,6 +50,33 @@ class RevertTest extends OfficeTestBase {
   }
 
   @Test
+  void sparesAnAdditionThatALaterCountHasOverwritten() {
+    String delivery = transact(west, formatAddition(50));
+    admin.commit(formatSet(ACME, "stock", 8), formatAddition(-1));
+    admin.commit(formatAddition(-2));
+
+    assertThat(revertTransaction(delivery).at("/spared/0/reason").textValue())
+        .isEqualTo("the field has been overwritten since");
+    assertThat(readField(ACME, "stock")).isEqualTo("5");
+  }
+
+  @Test
+  void reversesAnAdditionOnceTheOverwriteIsReverted() {
+    String from = admin.commit(formatSet(ACME, "stock", 10));
+    west.commit(formatAddition(50));
+    admin.commit(formatAddition(-1), formatAddition(-2));
+    west.commit(formatSet(ACME, "stock", 30));
+    west.commit(formatAddition(4));
+
+    assertThat(runCommand("revert", "--author", testName + "west", "--from", from, "--dry-run"))
+        .map(result -> result.get("operationCount").intValue())
+        .containsExactly(1, 1, 1);
+    runCommand("revert", "--author", testName + "west", "--from", from);
+
+    assertThat(readField(ACME, "stock")).isEqualTo("7");
+  }
+
+  @Test
   void keepsAnInsertedNodeThatLaterWorkRefersTo() {
     String order = placeOrder("1", 3);
     admin.commit(formatSet("~/east/bolt", "source", "{'ref':'~/west/acme/orders/1/line'}"));

@@ -2,6 +2,10 @@ package io.nomadtree.server.inspection;
 
 import com.google.protobuf.ByteString;
 import io.nomadtree.core.NodeId;
+import io.nomadtree.core.Values;
+import io.nomadtree.core.codec.WireReader;
+import io.nomadtree.protocol.OperationKind;
+import io.nomadtree.protocol.Value;
 import io.nomadtree.server.proto.ChildList;
 import io.nomadtree.server.proto.ChildQuery;
 import io.nomadtree.server.proto.ComparisonQuery;
@@ -14,9 +18,11 @@ import io.nomadtree.server.runtime.MemoryAccount;
 import io.nomadtree.server.shard.ShardState;
 import io.nomadtree.server.tree.Cell;
 import io.nomadtree.server.tree.Edge;
+import io.nomadtree.server.tree.FieldVersion;
 import io.nomadtree.server.tree.Header;
 import io.nomadtree.server.tree.TreeReader;
 import io.nomadtree.server.tree.Writer;
+import java.math.BigDecimal;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -85,7 +91,10 @@ record VersionReader(ShardState state, TreeReader reader, MemoryAccount memory) 
           .getAfterBuilder()
           .addFieldsBuilder()
           .setName(cell.name())
-          .setValue(reader.readValue(cell, query.getTo()));
+          .setValue(
+              query.getSumsAdditions()
+                  ? sumAdditions(cell, query.getFrom(), query.getTo())
+                  : reader.readValue(cell, query.getTo()));
       return result.build();
     }
     for (int i = 0; i < query.getNodesCount() && !comparer.isPageFull(); i++) {
@@ -97,6 +106,22 @@ record VersionReader(ShardState state, TreeReader reader, MemoryAccount memory) 
               i == 0 ? query.getAfterField() : ""));
     }
     return result.build();
+  }
+
+  private Value sumAdditions(Cell cell, long from, long to) {
+    BigDecimal[] sum = {BigDecimal.ZERO};
+    reader.forEachVersion(
+        cell,
+        to,
+        Integer.MAX_VALUE,
+        from,
+        stored -> {
+          FieldVersion version = FieldVersion.read(WireReader.of(stored));
+          if (version.writer().timestamp() > from && version.writer().kind() == OperationKind.ADD) {
+            sum[0] = sum[0].add(Values.toNumber(version.operand()));
+          }
+        });
+    return Values.ofDecimal(sum[0]);
   }
 
   /**

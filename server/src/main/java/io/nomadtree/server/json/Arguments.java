@@ -106,7 +106,7 @@ public final class Arguments {
   OptionalLong findUnixMillis(String key) {
     String text = getText(key, LATEST);
     try {
-      return text.contains(":")
+      return text.contains(":") || text.contains("-")
           ? OptionalLong.of(Instant.parse(text).toEpochMilli())
           : OptionalLong.empty();
     } catch (DateTimeParseException | ArithmeticException e) {

@@ -44,13 +44,24 @@ final class RevertPlan {
   private final DraftTree tree;
   private final RevertReport report;
 
+  /**
+   * What the operations in {@link #tree} have added to each field, as earlier plans of a dry run.
+   */
+  private final Map<Cell, BigDecimal> draftAdditions;
+
   /** The node that stands for each ended one. An inserted node cannot get its ID back. */
   private final Map<NodeId, NodeId> copiesByNode = new HashMap<>();
 
   private final Set<NodeId> deletedNodes = new HashSet<>();
   private List<Step> steps = new ArrayList<>();
 
-  RevertPlan(NetChange change, ServerDraft draft, DraftTree tree, RevertReport report) {
+  RevertPlan(
+      NetChange change,
+      ServerDraft draft,
+      DraftTree tree,
+      Map<Cell, BigDecimal> draftAdditions,
+      RevertReport report) {
+    this.draftAdditions = draftAdditions;
     this.change = change;
     this.draft = draft;
     this.tree = tree;
@@ -204,9 +215,14 @@ final class RevertPlan {
     if (!current.hasDecimal()) {
       return "the field no longer holds a number";
     }
+    BigDecimal written = Values.toNumber(change.after.getValue(cell.node(), cell.name()));
+    BigDecimal laterChange = Values.toNumber(current).subtract(written);
+    if (laterChange.signum() != 0 && laterChange.compareTo(sumLaterAdditions(cell)) != 0) {
+      return "the field has been overwritten since";
+    }
     BigDecimal delta =
-        Values.toNumber(change.before.getValue(cell.node(), cell.name()))
-            .subtract(Values.toNumber(change.after.getValue(cell.node(), cell.name())));
+        Values.toNumber(change.before.getValue(cell.node(), cell.name())).subtract(written);
+    draftAdditions.merge(cell, delta, BigDecimal::add);
     Add.Builder add =
         Add.newBuilder()
             .setNode(cell.node().toBytes())
@@ -214,6 +230,12 @@ final class RevertPlan {
             .setDelta(delta.toPlainString());
     appendOperation(cell.node(), Operation.newBuilder().setAdd(add));
     return null;
+  }
+
+  private BigDecimal sumLaterAdditions(Cell cell) {
+    return tree.getSnapshot()
+        .sumAdditions(cell.node(), cell.name(), change.after.getTimestamp())
+        .add(draftAdditions.getOrDefault(cell, BigDecimal.ZERO));
   }
 
   private @Nullable String restorePosition(NodeId node, Slot written, Slot previous) {

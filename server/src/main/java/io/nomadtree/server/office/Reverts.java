@@ -20,7 +20,11 @@ import io.nomadtree.server.json.TransactionJson;
 import io.nomadtree.server.json.ValueJson;
 import io.nomadtree.server.rpc.Futures;
 import io.nomadtree.server.rules.RuleParser;
+import io.nomadtree.server.tree.Cell;
+import java.math.BigDecimal;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -53,6 +57,9 @@ final class Reverts {
 
   /** In a dry run, the tree with the page's earlier reverts. */
   private @Nullable DraftTree dryRunTree;
+
+  /** What the reverts in the current plan's tree have added to each field. */
+  private final Map<Cell, BigDecimal> draftAdditions = new HashMap<>();
 
   private Reverts(ClusterAccess cluster, Arguments request, IdempotencyKeys keys) {
     this.cluster = cluster;
@@ -176,13 +183,16 @@ final class Reverts {
       return addFailure(result, "neither an erasure nor a change of the rules can be reverted");
     }
     for (int attemptCount = 1; ; attemptCount++) {
+      if (dryRunTree == null) {
+        draftAdditions.clear();
+      }
       DraftTree tree =
           dryRunTree != null
               ? dryRunTree
               : new DraftTree(new SnapshotTree(cluster, cluster.getLatestTimestamp()));
       ServerDraft draft = new ServerDraft(cluster, id, tree);
       RevertReport report = new RevertReport();
-      new RevertPlan(change, draft, tree, report).appendOperations();
+      new RevertPlan(change, draft, tree, draftAdditions, report).appendOperations();
       report.addLists(result);
       operationCount += report.getOperationCount();
       byteCount += report.getListedBytes();

@@ -13,6 +13,7 @@ import io.nomadtree.server.proto.ChildQuery;
 import io.nomadtree.server.proto.ComparisonQuery;
 import io.nomadtree.server.proto.InspectionRequest;
 import io.nomadtree.server.proto.NodeChange;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -181,6 +182,11 @@ final class SnapshotTree {
 
   Value getValue(NodeId node, String field) {
     return loadNode(node) ? fields.getValue(node, field) : Values.ABSENT;
+  }
+
+  /** As {@link FieldCache#sumAdditions}. */
+  BigDecimal sumAdditions(NodeId node, String field, long from) {
+    return fields.sumAdditions(node, field, from);
   }
 
   List<NodeId> listChildren(NodeId node) {
