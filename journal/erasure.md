@@ -85,7 +85,7 @@ Not measured: a sync whose base is below an erasure, a device's rewrite, and a c
 ## Open
 
 - A pass scans all stored transactions and compacts all files. A list of transactions by node, and compaction of ranges, would make it proportional to the erasure.
-- In Chromium, a search found the outbox's values in the log of IndexedDB. The purge now starts a compaction, which removes them from a small store. Large stores and other browsers were not searched.
+- In Chromium, a search found the outbox's values in the log of IndexedDB. The replica had none.
 - A standby cluster keeps the values until it is promoted or replaced. The report only says so.
 - `diff` shows no mark for an erased value.
 - Attachments are not built. Their objects will need a step here, and must survive a restore into another archive location.
