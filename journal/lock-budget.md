@@ -27,6 +27,19 @@ The IDs of a merge's copies depend on the merge before, so each merge took its o
 Now every merge after the first *assumes* that its copies meet no namesake and have no history, asks for those facts, and goes on with the real code. A limit that is passed on assumed facts does not count.
 If the assumption is wrong for every merge, the rounds remain, but in a rehearsal. `ChainedMergeScriptTest` now passes.
 
+## Nested partitions
+
+A delete takes two rounds for each level of nested partitions. The attempt after the rehearsal left out the subtrees, because a shard truncates them at 32 MiB in one answer.
+So it took those rounds again, under exclusive locks, and every read by a path through the parent waited. It now asks for them at once if the rehearsal's facts had at most 4 MiB.
+A larger delete still takes the rounds under its locks.
+
+One node on a very busy machine, a delete of 10,000 levels in 100 nested partitions below the root, one run each:
+
+| | The delete | Slowest read of another path |
+|---|---|---|
+| Before | 35.0 s | 15.9 s |
+| After | 18.3 s | 0.16 s |
+
 ## Repeated reopening
 
 The first guess was the guard of the delete alone. There were five scans or copies of the node's whole history for each operation:

@@ -18,7 +18,8 @@ With candidates, only a missing entry can make an answer wrong. The layout was t
 - Entries of deleted nodes end when a query meets them. Finding them in the background would read a random partition for each entry.
 - The token of a full page was first omitted if no candidate followed. With a range and a limit of 1, that told a caller whether a hidden value lay in the range, so a full page now always has one.
 - A query timed out for 60 s in a test run under heavy load, on "a commit that overlaps the read is in doubt". It waited also for attempts that only read, and each retry of the client
-  began at a later timestamp, behind new attempts. It now waits only for writers, and three times as long at one timestamp. The failure was not reproduced, so this cause is a guess.
+  began at a later timestamp, behind new attempts. It now waits only for writers, and three times as long at one timestamp. The attempt was the [rehearsal of a delete](lock-budget.md#nested-partitions) of 10,000 levels,
+  in a test that ran for 61 s on the same cluster. That delete made queries fail for 76 s on real nodes, and with the change the slowest took 0.08 s.
 
 ## Measurements
 

@@ -128,7 +128,6 @@ final class Attempt {
   /** The parts of the round in progress. */
   private Map<Integer, ShardRound> shardRounds = Map.of();
 
-  private long factBytes;
   private long optionalFactBytes;
   private long chainHeapBytes;
 
@@ -330,14 +329,14 @@ final class Attempt {
 
   private void countFactBytes(Answer answer, ReadRequests needs) {
     int byteCount = answer.response.getFacts().getSerializedSize();
-    factBytes += byteCount;
+    facts.byteCount += byteCount;
     optionalFactBytes += needs.hasOptionalFacts ? byteCount : 0;
-    CommitLimit.FACTS.checkSize(factBytes);
+    CommitLimit.FACTS.checkSize(facts.byteCount);
     CommitLimit.FACTS.checkSize(optionalFactBytes, MAX_OPTIONAL_FACT_BYTES);
   }
 
   private void reserveMemory(long effectBytes) {
-    var usage = new EvaluationMemory.Usage(factBytes, effectBytes, chainHeapBytes);
+    var usage = new EvaluationMemory.Usage(facts.byteCount, effectBytes, chainHeapBytes);
     if (!memoryReserver.tryReserve(usage)) {
       throw new InsufficientMemory(usage);
     }

@@ -28,6 +28,9 @@ import org.jspecify.annotations.Nullable;
  * {@link ReadSet}, so an attempt has one instance at a time, until {@link #encodeByShard}.
  */
 final class ReadRequests {
+  /** An eighth of the size at which a shard truncates the subtrees of one answer. */
+  private static final int MAX_REPEATED_SUBTREE_BYTES = 4 << 20;
+
   record Since(NodeId node, long timestamp) {}
 
   final Set<Since> subtrees = new LinkedHashSet<>();
@@ -87,8 +90,8 @@ final class ReadRequests {
   }
 
   /**
-   * Asks for the facts of another attempt whose locks it has. It leaves out subtrees and long
-   * texts, which can pass the limits of a single answer.
+   * Asks for the facts of another attempt whose locks it has. It leaves out long texts and large
+   * subtrees, which can pass the limits of a single answer.
    */
   void repeatQueries(ReadSet earlier) {
     for (int i = 0; i < earlier.nodes.size(); i++) {
@@ -105,6 +108,9 @@ final class ReadRequests {
       }
     }
     earlier.slots.keySet().forEach(slot -> addQuery(new Query.Slot(slot)));
+    if (earlier.byteCount <= MAX_REPEATED_SUBTREE_BYTES) {
+      subtrees.addAll(earlier.subtrees.keySet());
+    }
     children.addAll(earlier.children.keySet());
     details.addAll(earlier.details.keySet());
   }

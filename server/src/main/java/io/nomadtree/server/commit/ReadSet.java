@@ -43,7 +43,7 @@ final class ReadSet {
   final Map<Query.PastField, FieldFact> pastFields = new LinkedHashMap<>();
   final Map<Query.WriterSummary, List<Writer>> writerSummaries = new HashMap<>();
   final Map<Cell, TreeFacts.Slot> slots = new LinkedHashMap<>();
-  final Map<ReadRequests.Since, SubtreeFact> subtrees = new HashMap<>();
+  final Map<ReadRequests.Since, SubtreeFact> subtrees = new LinkedHashMap<>();
   final Map<ReadRequests.Since, ChildrenFact> children = new LinkedHashMap<>();
   final Map<ReadRequests.Since, DetailFact> details = new LinkedHashMap<>();
   final Map<TransactionId, TransactionFact> transactions = new LinkedHashMap<>();
@@ -60,6 +60,9 @@ final class ReadSet {
 
   /** Any node of those partitions can be leased through this timestamp. */
   long inheritedLease;
+
+  /** Of the answers to all rounds. */
+  long byteCount;
 
   long horizon;
 

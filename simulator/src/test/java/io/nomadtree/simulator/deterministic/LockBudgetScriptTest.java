@@ -1,5 +1,7 @@
 package io.nomadtree.simulator.deterministic;
 
+import static io.nomadtree.client.IndexCondition.equalTo;
+import static io.nomadtree.simulator.deterministic.IndexOperator.defineIndex;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nomadtree.client.sync.SyncSession;
@@ -20,6 +22,7 @@ import org.junit.jupiter.api.Test;
  */
 class LockBudgetScriptTest extends ScriptedTestBase {
   private static final int MERGE_COUNT = 150;
+  private static final int LEVEL_COUNT = 40;
 
   private final List<NodeId> accounts = new ArrayList<>();
   private NodeId territory;
@@ -62,19 +65,55 @@ class LockBudgetScriptTest extends ScriptedTestBase {
   }
 
   @Test
-  void lastAttemptTakesFewRounds() {
+  void indexQueryDoesNotWaitWhileItLearnsItsFacts() {
+    IndexOperator indexes = new IndexOperator(simulation, cluster);
+    indexes.createIndex(defineIndex("stock", "/west/*"));
+    indexes.awaitBuilds();
+    TransactionId before = queue(tx -> tx.add(acme, "stock", -1));
     TransactionId merges = queueMerges();
+    rep.startSync(SyncSession.Mode.UPLOAD_ONLY, 0);
+    while (rep.getDevice().findVerdict(before) == null) {
+      simulation.runFor(10);
+    }
+    commit(office, tx -> tx.add(territory, "visits", 1));
 
+    List<String> paths = indexes.queryAll(equalTo("stock", 9)).listPaths();
+    TransactionId visit = commit(office, tx -> tx.add(territory, "visits", 1));
+
+    assertThat(paths).containsExactly("/west/acme");
+    assertThat(getVerdict(merges).getTimestamp())
+        .isGreaterThan(office.getDevice().findVerdict(visit).getTimestamp());
+  }
+
+  @Test
+  void lastAttemptTakesFewRounds() {
+    assertLastAttemptTakesFewRounds(queueMerges(), MERGE_COUNT);
+  }
+
+  @Test
+  void lastAttemptOfADeleteOfNestedPartitionsTakesFewRounds() {
+    NodeId top = insertOnShard(1, west);
+    NodeId parent = top;
+    for (int level = 0; level < LEVEL_COUNT; level++) {
+      parent = insertOnShard(1, parent);
+    }
+    sync(rep);
+
+    assertLastAttemptTakesFewRounds(queue(tx -> tx.delete(top)), LEVEL_COUNT);
+  }
+
+  private void assertLastAttemptTakesFewRounds(TransactionId transaction, int minTotalRoundCount) {
     List<PrepareRequest> prepares =
-        cluster.getTraffic().record(() -> assertCommitted(merges)).stream()
+        cluster.getTraffic().record(() -> assertCommitted(transaction)).stream()
             .filter(message -> message.rpc().getShardId() == 1)
             .filter(message -> message.rpc().getRequest().hasPrepare())
             .map(message -> message.rpc().getRequest().getPrepare())
             .toList();
 
     AttemptKey last = prepares.getLast().getAttempt();
-    assertThat(prepares).hasSizeGreaterThan(MERGE_COUNT);
-    assertThat(prepares).filteredOn(each -> each.getAttempt().equals(last)).hasSizeLessThan(4);
+    assertThat(prepares).hasSizeGreaterThan(minTotalRoundCount);
+    assertThat(prepares.stream().filter(each -> each.getAttempt().equals(last)).count())
+        .isLessThan(4);
   }
 
   private TransactionId queueMerges() {
