@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.networknt.schema.Schema;
 import com.networknt.schema.SchemaRegistry;
@@ -43,6 +44,18 @@ record ApiCaller(String url, String token, String topPath) {
   JsonNode get(String pathAndQuery, Object... arguments) {
     String target = expand(pathAndQuery.formatted(arguments));
     return send(createRequest(target).build(), null);
+  }
+
+  /** Returns the items of all pages. Any page can be short, as when it has taken over 1 s. */
+  JsonNode getAllPages(String itemsKey, String pathAndQuery, Object... arguments) {
+    JsonNode page = get(pathAndQuery, arguments);
+    ArrayNode items = page.withArrayProperty(itemsKey);
+    String path = pathAndQuery.substring(0, pathAndQuery.indexOf('?'));
+    while (page.hasNonNull("nextPageToken")) {
+      page = get("%s?pageToken=%s", path, page.get("nextPageToken").textValue());
+      items.addAll(page.withArrayProperty(itemsKey));
+    }
+    return items;
   }
 
   JsonNode post(String path, String body, Object... arguments) {

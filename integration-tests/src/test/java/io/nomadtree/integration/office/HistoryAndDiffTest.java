@@ -164,7 +164,7 @@ class HistoryAndDiffTest extends OfficeTestBase {
 
   private Map<String, JsonNode> readNodes(String path, String timestamp) {
     Map<String, JsonNode> nodes = new LinkedHashMap<>();
-    for (JsonNode node : admin.get("/v1/nodes?node=%s&at=%s", path, timestamp).get("nodes")) {
+    for (JsonNode node : admin.getAllPages("nodes", "/v1/nodes?node=%s&at=%s", path, timestamp)) {
       nodes.put(node.get("id").textValue(), node);
     }
     return nodes;

@@ -95,6 +95,6 @@ class IndexApiTest extends OfficeTestBase {
 
   private List<String> findPaths(ApiCaller caller, String condition) {
     return caller.summarize(
-        caller.get("/v1/query?index=%s&%s", testName, condition).get("matches"), "/path");
+        caller.getAllPages("matches", "/v1/query?index=%s&%s", testName, condition), "/path");
   }
 }
