@@ -49,7 +49,7 @@ timestamp, which a restore now raises. The speed of the conversion was not measu
 
 `measure-cold-data` with caches of 128 MiB, one run each, on 8 cores of a machine with a load of 20 to 300. The disk is shared, so its counts are upper bounds, and
 the CPU figures are only indications. The runs after the first had no merges and no archived accounts: with them the checker reported five
-verdicts of the back office already before this change, probably because it does not know the imported rows.
+verdicts of the back office. Those verdicts were right, and the [workload has been fixed](one-large-fleet.md).
 
 | Layout | Territories | Imports | Bytes of an account | Disk reads, cold | CPU ms: cold; warm | Stored for each CSV byte |
 |---|---|---|---|---|---|---|

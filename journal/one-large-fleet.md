@@ -34,6 +34,18 @@ deleted `spread` node or a live reference, because the workload makes neither.
 **A false violation.** With imported archives, the server reported a deleted account's rows as unobserved, and the model, which lacks them, did not expect that. The checker
 was not loosened. The loader now puts one modeled node below the depth that devices carry.
 
+The five violations of `measure-cold-data` at `11d7d249` had this cause, and came before the fix. Each read `unobserved 0`, which is the index of an operation, not a count.
+A clerk carries no rows below `archive`, so its delete discards facts that its hash lacks, and the contract requires the verdict to list it. Merges were suspected wrongly:
+a merge moves the contact with its archive, and discards none of it. These runs had 50 accounts with imported rows, and `SimulateCommandTest` now has a smaller one.
+
+| Modeled node below `archive` | Deletes | Merges | Violations |
+|---|---|---|---|
+| No | 1 | 0 | 1 |
+| No | 0 | 5 | 0 |
+| Yes | 5 | 5 | 0 |
+
+`measure-cold-data` then passed with 50 territories, 9 deletes and 9 merges.
+
 ## The devices
 
 | Change | Effect | Runs |

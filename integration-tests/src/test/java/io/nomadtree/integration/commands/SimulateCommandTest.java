@@ -67,6 +67,20 @@ class SimulateCommandTest {
        "fleet": {"deviceCount": 4}, "storm": {"seconds": 1, "maxConcurrentSyncCount": 1}}
       """;
 
+  private static final String DELETE_AND_MERGE_WORKLOAD =
+      """
+      {"tree": {"root": "/run", "hasArchives": true, "territoryCount": 1, "accountsPerTerritory": 4,
+                "productCount": 100, "warehouseCount": 1},
+       "fleet": {"deviceCount": 1, "territoriesPerDevice": 1}, "storm": {"seconds": 1},
+       "backOffice": {"overnight": {"archivedShare": 0.25, "mergedShare": 0.25}}}
+      """;
+  private static final String ARCHIVE_MAPPING =
+      """
+      {"tables": [{"file": "visits.csv", "columns": {"account": "text"}, "nodes": [{"parent": {"path":
+        ["run", "territories", "territory-0", "account-0-{account}", "contact-of-account-0-{account}",
+         "history", "archive"]}}]}]}
+      """;
+
   @TempDir private Path directory;
   private final StringWriter output = new StringWriter();
 
@@ -166,6 +180,35 @@ class SimulateCommandTest {
       assertThat(hookLog).hasContent("loaded\nready\nsynced");
       assertThat(Files.readAllLines(syncLog)).hasSize(1 + 4);
     }
+  }
+
+  /** The model lacks the imported rows, which make the account's delete unobserved. */
+  @Test
+  void deleteAndMergeOfAccountsWithImportedRowsPassTheCheck() throws Exception {
+    Path clusterDirectory = directory.resolve("cluster");
+    Files.writeString(directory.resolve("mapping.json"), ARCHIVE_MAPPING);
+    Files.writeString(directory.resolve("visits.csv"), "account\n0\n1\n2\n3\n");
+    String importCommand =
+        "cd '%s' && '%s/bin/java' -cp '%s' %s import --cluster cluster --mapping mapping.json --into /run --parts ."
+            .formatted(
+                directory,
+                System.getProperty("java.home"),
+                System.getProperty("java.class.path"),
+                Main.class.getName());
+    LocalClusterOptions options = LocalClusterOptions.createDefault().withNodeCount(1);
+    try (LocalCluster _ = LocalCluster.start(clusterDirectory, options)) {
+      assertThat(
+              simulate(
+                  DELETE_AND_MERGE_WORKLOAD,
+                  "--cluster=" + clusterDirectory,
+                  "--after-load=" + importCommand))
+          .as(output::toString)
+          .isZero();
+    }
+
+    JsonNode report = readReport();
+    assertThat(List.of("accountsArchived", "accountsMerged"))
+        .allSatisfy(key -> assertThat(report.findPath(key).asInt()).as(key).isOne());
   }
 
   @Test
