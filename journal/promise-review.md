@@ -1,5 +1,33 @@
 # Checks of the promises on real processes
 
+## The storage layout, leases and failure detection of 0.4.0, at a766255a and later
+
+This is a model's check. The model wrote none of the code, except for the fix in [nested partitions](lock-budget.md#nested-partitions). It used the
+[independent recorder and checker](../experiments/promise-review/README.md) with TLS, rules, the archive and a retention of 20 s, on one very busy machine, so the load was only 30 to 75 transactions a second.
+A fault came every few seconds: a kill of one node or all, a stop, a pause, a partition in one or both directions, a cut link, an empty or old disk, a split, or a clock offset under libfaketime.
+
+Further clients of the JSON API, which are not in the repository, checked these at the same time, each request on a random node:
+
+- A tree, listing, history, query and feed directly after an own commit, and past snapshots again.
+- A constant sum across shards, and that concurrent moves form no cycle.
+- That a verdict and a read follow the path of that moment, while a grandparent moves between an open, a sealed and an unreadable subtree.
+- That new rules and token endings hold once their request has returned.
+
+| Run | Verdicts in the feed | Result |
+|---|---|---|
+| Five nodes, 170 s | 4,901 | No violation. A deep delete made queries fail for 76 s, and then reads by path for 12 s, until all nodes were killed. Both are fixed |
+| Three nodes and the SDK of 0.3.0, killed under load with prepared attempts and one lagging node, and upgraded. Three starts were killed once a shard began to convert its tree | 9,140 | No violation. A backup of 0.3.0 under load, restored by 0.4.0, equals the model, and 2,000 resends got their verdicts |
+| Four nodes, 200 s, also with steps of all clocks | 12,602 | No violation |
+| Nine nodes with five replicas of the shared shards, 170 s | 12,692 | No violation |
+| `simulate` with 504 devices, reassignments in the storm, and five faults of leaders | | No violation in 27,016 transactions |
+| `bench/check-upgrade` from 0.3.0, with 60 MB of CSV | | Passed. A first run failed because an interrupted `cluster start` had left a node running, which is now a known issue |
+
+An earlier run had no feed to check, because its archive directory was missing.
+
+A test had once read one of two nodes. A page ends after 1 s: under these faults, 3 of 606 first pages were short. Each had taken over 1 s, and its token returned the rest.
+
+Not checked: a saturated cluster, power loss, S3, the TypeScript SDK, withdrawn grants of offline devices, and a restore from the archive.
+
 ## The archive and restores, at c400c124
 
 This is a model's check. The model wrote none of the code, except for the fix in 0049403c. Its own scripts recorded the clients' requests and replies,
