@@ -71,7 +71,7 @@ The sum omits the queue's part of the last row, garbage collection, and the log 
 
 ## Against release 0.3.0
 
-[Performance](../docs/reference/performance.md#release-040-with-the-archive) has the command: `saturation.json` with TLS, rules, 15,000 devices and a warm-up of 45 s.
+[Performance](../docs/reference/performance.md#the-cost-of-a-sync) has the command: `saturation.json` with TLS, rules, 15,000 devices and a warm-up of 45 s.
 The virtual machine had 32 AMD EPYC cores and 128 GB, and ran nothing else. The nodes shared 12 cores. Release 0.3.0 is `6f69a246`, without a backup.
 The runs are in their order, and all had 0 violations.
 

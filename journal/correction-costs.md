@@ -8,7 +8,11 @@
 | 1a9028ad, on a noisy host | 372, 496, 696 | 340, 404, 480 | -19% |
 | 444f3b66 | 801, 787, 784 | 695, 648, 706 | -12%, and 17% more server CPU |
 | 3f976024, with a second `fdatasync` for each log commit, on a noisy host | 691, 612, 718 | 593, 586, 517 | -15%, and 15% more server CPU |
-| 0e93fa5e, the figures in [Performance](../docs/reference/performance.md#release-030) | 699, 628, 643 | 641, 546, 557 | -13%, and 15% more server CPU |
+| 0e93fa5e, the figures published with 0.3.0 | 699, 628, 643 | 641, 546, 557 | -13%, and 15% more server CPU |
+
+The last row's runs took 75.9, 82.0 and 81.8 server CPU seconds before, and 80.4, 96.7 and 94.0 after. Each had 266,977 commits and 1,640 refusals, without warm-up,
+rules or a backup. Importing 100,000 rows took 17.8 to 19.1 s of the importer's CPU, against 10.4 to 12.3 s, in three alternating runs on an overloaded machine.
+The checksums in device stores were not timed.
 
 No speed work lies between these commits, so the differences between the rows are probably noise.
 
