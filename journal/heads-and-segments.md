@@ -45,6 +45,11 @@ read path for both old layouts.
 hit the conversion itself is not known; `RandomTreeTest` interrupts it between entries. The script's comparison of exports had included the header's
 timestamp, which a restore now raises. The speed of the conversion was not measured.
 
+A small, pruned cluster of 0.3.0 was upgraded too: three nodes with a fleet's work, an import and random edits of all kinds, pruned with a retention of 4 s, and then edited further.
+All nodes were killed four times, 0.1 to 0.5 s after a shard had logged the start of its conversion, and all three shards still converted at the fifth start.
+The export of 32,096 lines was identical. So were 616 histories, the inbox, and snapshots, diffs and feed events below, at and above the horizon. The cursors at the
+ends of feed pages differed, but both continued with the same events. `check-upgrade` does not prune: 0.3.0's horizon trails by a minute whatever the retention, so a first, shorter attempt had pruned nothing.
+
 ## Cold reads
 
 `measure-cold-data` with caches of 128 MiB, one run each, on 8 cores of a machine with a load of 20 to 300. The disk is shared, so its counts are upper bounds, and
