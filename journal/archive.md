@@ -110,3 +110,17 @@ The two runs without an archive differ by 17% in CPU, so these runs neither conf
 
 `holdSyncs` is off by default. It adds a round to every sync, and with S3 that is two remote writes, which were not measured. It protects only against losing the cluster and the
 device within the same second, since devices resend what the archive lacks.
+
+## The archive's share of a sync
+
+Three alternating runs at fb63b677 on an idle machine, without TLS or rules, and with the profiler on both sides. All checks passed.
+
+    NODE_JVM_OPTIONS=-Dnomadtree.warmUpSeconds=20 bench/run-nomadtree 0-11 12-31 connections=96,duration=30,no_archive=true,profile=FILE
+
+| Archive | CPU ms for each sync | Syncs/s | p99 ms |
+|---|---|---|---|
+| Off | 4.80, 4.16, 4.66 | 1,955, 2,240, 2,016 | 98, 74, 81 |
+| On | 5.17, 4.71, 4.86 | 1,857, 2,008, 1,952 | 104, 92, 96 |
+
+It adds 4.3% by the medians and 8.2% by the means, and the runs without it differ by 15%. So the goal of 5% is not shown. Its own stacks are 1.9% of the samples, without the flushes and
+garbage collection that it causes.

@@ -77,3 +77,18 @@ With 1 GB, the nodes exited at startup: each replica had 4.5 MB of hash tables. 
 - A participant decompresses the chunk of a transaction that an evaluation asks about, and the coordinator that of a resent one, without a reservation. Neither parses its operations any more, unless it must compare them.
 - A leader that takes over reads an existing segment of the archive without a reservation.
 - A read that starts again repeats its first round, which makes many concurrent listings slow.
+
+## Large commits on a heap of 256 MB
+
+After the change to heads and segments, `commitsSimultaneousTransactionsWithLargeEffects` ended its node in 5 of 10 runs. Two earlier fixes, made from reading, had not
+removed that. Two heap dumps had only about 150 MB in large arrays. Each commit of 10 MB exists as effects, a Finish message, a log entry and a write batch, and now also in a fold
+(10 to 20 MB) and in a reader's derived tail (up to 40 MB). The heap had 32 regions of 8 MB, of which each such array took two adjacent ones.
+
+| Region size | Runs that passed, 10 to 14 at a time |
+|---|---|
+| 8 MB | 5 of 10 |
+| 1 MB, the JVM's default for that heap | 12 of 12 |
+| **2 MB**, at which a value of 1 MB is still an ordinary object | 14 of 14 |
+
+Both launchers now use 2 MB below a heap of 500 MB. Folds and derived tails still reserve nothing in a `MemoryBudget`, which is the remaining cause.
+Omitting the repeated previous values of a `max` was rejected: it would shrink this test's commits, and not those that write different fields.

@@ -13,12 +13,16 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Starts node processes with the JVM and the class path of the current process. */
 record NodeLauncher(ClusterDirectory directory, Launch launch, Map<String, String> environment) {
   static final String MAIN_CLASS = NodeMain.class.getName();
+
+  /** Large arrays fragment a heap below 500 MB in the regions of jvm.options. */
+  private static final Pattern SMALL_HEAP_OPTION = Pattern.compile("-Xmx[1-4][0-9][0-9][mM]");
 
   /** Options, separated by commas, for each node that this JVM starts. The test suites set them. */
   private static final List<String> COMMON_JVM_OPTIONS =
@@ -89,6 +93,9 @@ record NodeLauncher(ClusterDirectory directory, Launch launch, Map<String, Strin
     command.add("-D" + NodeMain.WARM_UP_SECONDS_PROPERTY + "=0");
     command.add("-XX:-AlwaysPreTouch");
     command.addAll(COMMON_JVM_OPTIONS);
+    if (launch.jvmOptions().stream().anyMatch(SMALL_HEAP_OPTION.asMatchPredicate())) {
+      command.add("-XX:G1HeapRegionSize=2m");
+    }
     command.addAll(launch.jvmOptions());
     command.add("-D" + NodeMain.EXIT_ON_END_OF_INPUT_PROPERTY + "=" + !launch.detached());
     command.add(MAIN_CLASS);

@@ -2,7 +2,7 @@ package io.nomadtree.server.runtime;
 
 /** G1 gives an array of at least half a region whole regions of its own. */
 public final class HeapRegions {
-  /** As in jvm.options. */
+  /** As in jvm.options. The launchers give a small heap smaller regions, which waste less. */
   private static final long REGION_BYTES = 8 << 20;
 
   private HeapRegions() {}
