@@ -1,14 +1,10 @@
 package io.nomadtree.server.erasure;
 
-import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.server.objectstore.ObjectStore;
 import io.nomadtree.server.proto.ErasureProgress;
 import io.nomadtree.server.proto.ErasureReport;
 import io.nomadtree.server.proto.ErasureRequest;
-import io.nomadtree.server.proto.ErasureResponse;
 import io.nomadtree.server.proto.StoredErasure;
-import io.nomadtree.server.proto.SweepJob;
-import io.nomadtree.server.proto.SweepResult;
 import io.nomadtree.server.rpc.Futures;
 import io.nomadtree.server.runtime.Scheduler;
 import io.nomadtree.server.shard.Epochs;
@@ -16,16 +12,11 @@ import io.nomadtree.server.shard.Leadership;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
-import java.util.Iterator;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
-import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -45,6 +36,7 @@ final class Eraser {
   private final ErasureRegistry registry;
   private final ErasureCalls calls;
   private final Remover remover;
+  private final ClusterSweep sweep;
   private final ErasureService.Node node;
   private final ErasureArchive archive;
   private final BooleanSupplier awaitsRestore;
@@ -56,7 +48,6 @@ final class Eraser {
   private boolean isRunning;
   private boolean isRequested;
   private String lastError = "";
-  private @Nullable SweepJob job;
   private @Nullable ClusterPurge purge;
 
   /** The timestamp of the backup that the cluster is being restored from, or 0. */
@@ -74,6 +65,7 @@ final class Eraser {
     this.archive = archive;
     this.awaitsRestore = awaitsRestore;
     calls = new ErasureCalls(node.router());
+    sweep = new ClusterSweep(leadership, registry, calls, awaitsRestore);
     remover = new Remover(calls, node.clock(), leadership.getEnvironment()::nextRandomLong);
   }
 
@@ -112,7 +104,7 @@ final class Eraser {
   boolean applyAfterRestore(long backupTimestamp) {
     restoredBackup = Math.max(backupTimestamp, 1);
     requestPass();
-    return listErasures(_ -> true).stream()
+    return registry.listErasures(_ -> true).stream()
         .allMatch(
             each ->
                 !isFromOtherEpoch(each)
@@ -124,7 +116,8 @@ final class Eraser {
     if (timer != null) {
       timer.cancel();
     }
-    boolean hasWork = !listErasures(each -> isOpen(each) || isFromOtherEpoch(each)).isEmpty();
+    boolean hasWork =
+        !registry.listErasures(each -> isOpen(each) || isFromOtherEpoch(each)).isEmpty();
     timer = hasWork ? leadership.schedule(this::runPass, delayMillis) : null;
   }
 
@@ -151,7 +144,7 @@ final class Eraser {
     // A step that fails, such as for an archive that is down, does not stop the others.
     List<String> errors = new ArrayList<>();
     Futures.onComplete(
-        runInOrder(
+        registry.runInOrder(
             steps,
             step ->
                 Futures.composeOn(leadership, () -> step.get().thenRun(() -> {}))
@@ -173,9 +166,10 @@ final class Eraser {
     isRunning = false;
     boolean isBusy =
         isRequested
-            || job != null
+            || sweep.isRunning()
             || purge != null
-            || !listErasures(
+            || !registry
+                .listErasures(
                     each ->
                         isOpen(each)
                             && (!each.getProgress().getIsInstalled()
@@ -189,8 +183,8 @@ final class Eraser {
    */
   private CompletableFuture<?> enterEpoch() {
     Epochs epochs = leadership.getState().getEpochs();
-    return runInOrder(
-        listErasures(this::isFromOtherEpoch),
+    return registry.runInOrder(
+        registry.listErasures(this::isFromOtherEpoch),
         erasure -> {
           ErasureProgress progress = erasure.getProgress();
           boolean isInBackup =
@@ -216,22 +210,24 @@ final class Eraser {
   /** In the order of the revisions, because a device takes one as covering all lower ones. */
   private CompletableFuture<Void> installErasures() {
     List<StoredErasure> erasures =
-        new ArrayList<>(listErasures(each -> !each.getProgress().getIsInstalled()));
+        new ArrayList<>(registry.listErasures(each -> !each.getProgress().getIsInstalled()));
     erasures.sort(Comparator.comparingLong(StoredErasure::getRevision));
-    return runInOrder(
+    return registry.runInOrder(
         erasures,
         erasure ->
             calls
                 .callAll(ErasureRequest.newBuilder().setInstall(registry.loadDocument(erasure)))
                 .thenComposeAsync(
-                    _ -> updateProgress(erasure, progress -> progress.setIsInstalled(true)),
+                    _ ->
+                        registry.updateProgress(erasure, progress -> progress.setIsInstalled(true)),
                     leadership));
   }
 
   /** Old work can have committed between the removal and the installation. */
   private CompletableFuture<?> sealErasures() {
-    return runInOrder(
-        listErasures(each -> each.getThrough() == 0 && each.getProgress().getIsInstalled()),
+    return registry.runInOrder(
+        registry.listErasures(
+            each -> each.getThrough() == 0 && each.getProgress().getIsInstalled()),
         erasure ->
             remover
                 .removeLateValues(registry.loadDocument(erasure))
@@ -255,8 +251,8 @@ final class Eraser {
     if (store == null) {
       return DONE;
     }
-    return runInOrder(
-        listErasures(each -> isOpen(each) && each.getThrough() != 0 && !isArchived(each)),
+    return registry.runInOrder(
+        registry.listErasures(each -> isOpen(each) && each.getThrough() != 0 && !isArchived(each)),
         erasure ->
             store
                 .putObject(
@@ -264,156 +260,24 @@ final class Eraser {
                     registry.loadDocument(erasure).toByteString())
                 .thenComposeAsync(
                     _ ->
-                        updateProgress(
+                        registry.updateProgress(
                             erasure, progress -> progress.setArchivedVersion(erasure.getThrough())),
                     leadership));
   }
 
   private CompletableFuture<?> pollSweep() {
-    SweepJob current = job;
-    if (current == null) {
-      return planSweep()
-          .thenAcceptAsync(
-              planned -> job = planned.getErasureIdsCount() == 0 ? null : planned, leadership);
-    }
-    return calls
-        .callAll(ErasureRequest.newBuilder().setSweep(current))
+    return sweep
+        .poll()
         .thenComposeAsync(
-            responses -> {
-              if (!responses.stream().allMatch(ErasureResponse::getIsDone)) {
-                return DONE;
-              }
-              job = null;
-              isRequested = true;
-              List<SweepResult> results =
-                  responses.stream().flatMap(each -> each.getResultsList().stream()).toList();
-              return runInOrder(
-                      current.getErasureIdsList(),
-                      id -> recordSweep(current, registry.getErasure(id), results))
-                  .thenComposeAsync(_ -> installErasures(), leadership);
+            hasEnded -> {
+              isRequested |= hasEnded;
+              return hasEnded ? installErasures() : DONE;
             },
             leadership);
   }
 
-  /** Yields a rewrite, or else a check of the erasures that wait for nothing else. */
-  private CompletableFuture<SweepJob> planSweep() {
-    boolean isRestoring = awaitsRestore.getAsBoolean();
-    List<StoredErasure> unrewritten =
-        listErasures(
-            each ->
-                each.getProgress().getIsInstalled()
-                    && each.getProgress().getRewrittenAt() == 0
-                    && (each.getThrough() != 0 || isRestoring));
-    List<StoredErasure> unclosed =
-        listErasures(
-            each ->
-                !isRestoring
-                    && each.getProgress().getPurgedAt() != 0
-                    && !each.getProgress().getIsClosed());
-    SweepJob.Builder planned =
-        SweepJob.newBuilder().setIsCheck(unrewritten.isEmpty()).setAfter(Long.MAX_VALUE);
-    return runInOrder(
-            unrewritten.isEmpty() ? unclosed : unrewritten,
-            erasure ->
-                listResolvedWork(erasure)
-                    .thenCompose(
-                        resolved ->
-                            (planned.getIsCheck()
-                                    ? canClose(erasure, resolved)
-                                    : CompletableFuture.completedFuture(true))
-                                .thenAccept(
-                                    isDue -> {
-                                      if (isDue) {
-                                        planned
-                                            .addErasureIds(erasure.getId())
-                                            .addAllResolvedWork(resolved)
-                                            .setAfter(
-                                                Math.min(
-                                                    planned.getAfter(),
-                                                    erasure.getProgress().getSweptThrough()));
-                                      }
-                                    })))
-        .thenApplyAsync(
-            _ ->
-                planned
-                    .setId(planned.getErasureIdsCount() == 0 ? 0 : leadership.issueTimestamp())
-                    .build(),
-            leadership);
-  }
-
-  private CompletableFuture<List<TransactionId>> listResolvedWork(StoredErasure erasure) {
-    List<TransactionId> resolved = new ArrayList<>();
-    return runInOrder(
-            erasure.getProgress().getKeptWorkList(),
-            work ->
-                calls
-                    .callOwner(
-                        work.getHomeKey(), ErasureRequest.newBuilder().setReadResolution(work))
-                    .thenAccept(
-                        response -> {
-                          if (response.getIsDone()) {
-                            resolved.add(work);
-                          }
-                        }))
-        .thenApply(_ -> resolved);
-  }
-
-  /** A store that has the revision has uploaded all its work from before the erasure. */
-  private CompletableFuture<Boolean> canClose(StoredErasure erasure, List<TransactionId> resolved) {
-    if (resolved.size() < erasure.getProgress().getKeptWorkCount()) {
-      return CompletableFuture.completedFuture(false);
-    }
-    return calls
-        .callAll(ErasureRequest.newBuilder().setListDevices(erasure.getRevision()))
-        .thenApply(
-            responses -> responses.stream().allMatch(each -> each.getDevices().getCount() == 0));
-  }
-
-  private CompletableFuture<?> recordSweep(
-      SweepJob finished, StoredErasure erasure, List<SweepResult> results) {
-    if (erasure.getThrough() > finished.getId()) {
-      // It was sealed after a job of the restore had begun.
-      return DONE;
-    }
-    long firstKept = finished.getId() + 1;
-    long firstChanged = Long.MAX_VALUE;
-    Set<TransactionId> kept = new LinkedHashSet<>();
-    for (SweepResult result : results) {
-      if (result.getErasureId() == erasure.getId()) {
-        kept.addAll(result.getKeptWorkList());
-        firstKept =
-            result.getFirstKept() == 0 ? firstKept : Math.min(firstKept, result.getFirstKept());
-        firstChanged =
-            result.getFirstChanged() == 0
-                ? firstChanged
-                : Math.min(firstChanged, result.getFirstChanged());
-      }
-    }
-    StoredErasure.Builder updated = erasure.toBuilder();
-    ErasureProgress.Builder progress = updated.getProgressBuilder().setSweptThrough(firstKept - 1);
-    if (!finished.getIsCheck()) {
-      updated.setRevision(leadership.issueTimestamp());
-      progress
-          .setRewrittenAt(updated.getRevision())
-          .clearIsInstalled()
-          .clearPurgedAt()
-          .clearKeptWork();
-    } else if (firstChanged != Long.MAX_VALUE) {
-      // The resolved work stays listed, for the shards that cannot see its resolution.
-      kept.removeAll(progress.getKeptWorkList());
-      progress
-          .setSweptThrough(Math.min(firstKept, firstChanged) - 1)
-          .clearRewrittenAt()
-          .clearPurgedAt();
-    } else {
-      progress.clearKeptWork().setIsClosed(kept.isEmpty());
-    }
-    progress.addAllKeptWork(kept);
-    return registry.saveErasure(updated.build());
-  }
-
   private CompletableFuture<?> pollPurge() {
-    if (purge == null && !listErasures(Eraser::needsPurge).isEmpty()) {
+    if (purge == null && !registry.listErasures(Eraser::needsPurge).isEmpty()) {
       purge = new ClusterPurge(leadership, calls, node);
     }
     ClusterPurge current = purge;
@@ -429,25 +293,26 @@ final class Eraser {
               }
               purge = null;
               isRequested = true;
-              return runInOrder(
-                  listErasures(
+              return registry.runInOrder(
+                  registry.listErasures(
                       each ->
                           needsPurge(each)
                               && each.getProgress().getRewrittenAt() < current.getMark()),
                   erasure ->
-                      updateProgress(erasure, progress -> progress.setPurgedAt(current.getMark())));
+                      registry.updateProgress(
+                          erasure, progress -> progress.setPurgedAt(current.getMark())));
             },
             leadership);
   }
 
   private CompletableFuture<?> completeErasures() {
-    return runInOrder(
-        listErasures(Eraser::isOpen),
+    return registry.runInOrder(
+        registry.listErasures(Eraser::isOpen),
         erasure -> {
           ErasureProgress progress = erasure.getProgress();
           if (expiringIds.contains(erasure.getId()) && !progress.getExpiresArchive()) {
             isRequested = true;
-            return updateProgress(erasure, updated -> updated.setExpiresArchive(true));
+            return registry.updateProgress(erasure, updated -> updated.setExpiresArchive(true));
           }
           if (progress.getExpiresArchive() && progress.getPurgedAt() != 0) {
             archive.expireThrough(progress.getPurgedAt());
@@ -456,7 +321,7 @@ final class Eraser {
             return DONE;
           }
           LOGGER.info("Erasure {} is complete", ErasureRegistry.formatId(erasure.getId()));
-          return updateProgress(
+          return registry.updateProgress(
               erasure, updated -> updated.setCompletedAt(leadership.issueTimestamp()));
         });
   }
@@ -483,26 +348,5 @@ final class Eraser {
 
   private boolean isFromOtherEpoch(StoredErasure erasure) {
     return erasure.getProgress().getEpoch() != leadership.getState().getEpochs().getCurrent();
-  }
-
-  private List<StoredErasure> listErasures(Predicate<StoredErasure> filter) {
-    return registry.getErasuresById().values().stream().filter(filter).toList();
-  }
-
-  private CompletableFuture<Void> updateProgress(
-      StoredErasure erasure, UnaryOperator<ErasureProgress.Builder> change) {
-    return registry.saveErasure(
-        erasure.toBuilder().setProgress(change.apply(erasure.getProgress().toBuilder())).build());
-  }
-
-  private <T> CompletableFuture<Void> runInOrder(
-      List<T> items, Function<T, CompletableFuture<?>> step) {
-    Iterator<T> remaining = items.iterator();
-    return Futures.repeat(
-        leadership,
-        () ->
-            remaining.hasNext()
-                ? step.apply(remaining.next()).thenApply(_ -> true)
-                : CompletableFuture.completedFuture(false));
   }
 }

@@ -6,11 +6,13 @@ import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.core.codec.PlacementKeyScanner;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.server.proto.ErasureDocument;
+import io.nomadtree.server.proto.ErasureProgress;
 import io.nomadtree.server.proto.ShardCounters;
 import io.nomadtree.server.proto.ShardEntry;
 import io.nomadtree.server.proto.ShardWrites;
 import io.nomadtree.server.proto.StoredErasure;
 import io.nomadtree.server.redaction.Redaction;
+import io.nomadtree.server.rpc.Futures;
 import io.nomadtree.server.runtime.LruCache;
 import io.nomadtree.server.shard.Leadership;
 import io.nomadtree.server.shard.ShardState;
@@ -21,6 +23,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HexFormat;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -28,7 +31,9 @@ import java.util.Objects;
 import java.util.SequencedCollection;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -217,5 +222,25 @@ final class ErasureRegistry {
 
   private static byte[] getKey(KeySpace space, StoredErasure erasure) {
     return space.startKey().addLong(erasure.getId()).build();
+  }
+
+  List<StoredErasure> listErasures(Predicate<StoredErasure> filter) {
+    return getErasuresById().values().stream().filter(filter).toList();
+  }
+
+  CompletableFuture<Void> updateProgress(
+      StoredErasure erasure, UnaryOperator<ErasureProgress.Builder> change) {
+    return saveErasure(
+        erasure.toBuilder().setProgress(change.apply(erasure.getProgress().toBuilder())).build());
+  }
+
+  <T> CompletableFuture<Void> runInOrder(List<T> items, Function<T, CompletableFuture<?>> step) {
+    Iterator<T> remaining = items.iterator();
+    return Futures.repeat(
+        leadership,
+        () ->
+            remaining.hasNext()
+                ? step.apply(remaining.next()).thenApply(_ -> true)
+                : CompletableFuture.completedFuture(false));
   }
 }

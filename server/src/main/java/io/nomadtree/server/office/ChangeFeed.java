@@ -46,7 +46,7 @@ final class ChangeFeed {
     formatter =
         new EventFormatter(
             cluster,
-            cluster.checkReadable(request.getText("path", "/")),
+            cluster.getPaths().checkReadable(request.getText("path", "/")),
             /* expandsMerges= */ true);
     label = request.hasValue("label") ? request.getText("label") : null;
     maxCount = request.getLimit(DEFAULT_EVENT_COUNT, MAX_EVENT_COUNT);

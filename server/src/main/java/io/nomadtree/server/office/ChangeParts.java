@@ -55,6 +55,7 @@ final class ChangeParts {
       return change;
     }
     return cluster
+        .getCalls()
         .readOwner(
             node.placementKey(),
             InspectionRequest.newBuilder().setComparison(query.setIncludesUnchangedFields(true)),

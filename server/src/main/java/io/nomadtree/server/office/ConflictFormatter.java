@@ -44,7 +44,7 @@ final class ConflictFormatter {
           .forEach(nodes::add);
       listDiscards(conflict).forEach(loss -> nodes.add(loss.node()));
     }
-    NodePositions positions = cluster.loadPositions(nodes, base);
+    NodePositions positions = cluster.getPaths().loadPositions(nodes, base);
 
     List<ObjectNode> formatted = new ArrayList<>();
     for (int i = 0; i < conflicts.size(); i++) {

@@ -36,10 +36,12 @@ final class DeviceListing {
             .setFirstSubject(subject.isEmpty() ? after : subject)
             .setMaxCount(maxCount + 2);
     NavigableMap<String, DeviceEntry.Builder> entries =
-        cluster.foldAll(
-            InspectionRequest.newBuilder().setDevices(query),
-            () -> new TreeMap<>(DeviceLister.SUBJECT_ORDER),
-            (lowest, response) -> addEntries(response.getDevices(), maxCount + 2, lowest));
+        cluster
+            .getCalls()
+            .foldAll(
+                InspectionRequest.newBuilder().setDevices(query),
+                () -> new TreeMap<>(DeviceLister.SUBJECT_ORDER),
+                (lowest, response) -> addEntries(response.getDevices(), maxCount + 2, lowest));
     entries.keySet().removeIf(listed -> !subject.isEmpty() && !listed.equals(subject));
     entries.remove(after);
     List<DeviceEntry.Builder> page = entries.values().stream().limit(maxCount).toList();

@@ -63,7 +63,8 @@ final class DraftForwarding {
   /** Returns the start of the node's last validity interval in the snapshot, or 0. */
   long readValidFrom(NodeId node) {
     long timestamp = tree.getSnapshot().getTimestamp();
-    Header header = cluster.loadPositions(List.of(node), timestamp).findHeader(node, timestamp);
+    Header header =
+        cluster.getPaths().loadPositions(List.of(node), timestamp).findHeader(node, timestamp);
     return header == null ? 0 : header.creator().timestamp();
   }
 
@@ -150,7 +151,7 @@ final class DraftForwarding {
 
   private Ending loadEnding(NodeId node) {
     long timestamp = tree.getSnapshot().getTimestamp();
-    NodePositions positions = cluster.loadPositions(List.of(node), timestamp);
+    NodePositions positions = cluster.getPaths().loadPositions(List.of(node), timestamp);
     Header forwarding = positions.findForwarding(node, timestamp);
     if (forwarding != null) {
       return new Ending(OperationKind.MERGE, forwarding.mergedInto(), List.of(), null);

@@ -208,7 +208,7 @@ final class ErasureRequests {
     long timestamp = cluster.getLatestTimestamp();
     NodeId node;
     try {
-      node = cluster.resolveNode(selector, timestamp);
+      node = cluster.getPaths().resolveNode(selector, timestamp);
     } catch (NomadtreeException e) {
       if (e.getCode() != ErrorCode.NOT_FOUND) {
         throw e;
@@ -216,7 +216,7 @@ final class ErasureRequests {
       throw new NomadtreeException(
           ErrorCode.NOT_FOUND,
           "path %s does not exist; node %s had it last, so check that node's history and erase it by its ID"
-              .formatted(selector, cluster.resolveLastHolder(selector, timestamp)),
+              .formatted(selector, cluster.getPaths().resolveLastHolder(selector, timestamp)),
           e);
     }
     if ((node.isRoot() && isWhole) || node.equals(RuleParser.NODE)) {

@@ -122,7 +122,7 @@ record EventFormatter(ClusterAccess cluster, List<String> subtree, boolean expan
   /** Corrects the effects by what the headers of {@code nodes} show, and returns those headers. */
   private NodePositions refineEffects(List<Entry> entries, Set<NodeId> nodes) {
     long lastTimestamp = entries.stream().mapToLong(Entry::timestamp).max().orElse(0);
-    NodePositions positions = cluster.loadPositions(nodes, lastTimestamp);
+    NodePositions positions = cluster.getPaths().loadPositions(nodes, lastTimestamp);
     int nodeCount = nodes.size();
     for (int i = 0; i < entries.size(); i++) {
       Entry entry = entries.get(i);
@@ -135,7 +135,9 @@ record EventFormatter(ClusterAccess cluster, List<String> subtree, boolean expan
         entries.set(i, new Entry(entry.loader, entry.timestamp, refined));
       }
     }
-    return nodes.size() > nodeCount ? cluster.loadPositions(nodes, lastTimestamp) : positions;
+    return nodes.size() > nodeCount
+        ? cluster.getPaths().loadPositions(nodes, lastTimestamp)
+        : positions;
   }
 
   /** Adds the nodes whose positions the event of {@code record} needs. */
@@ -173,7 +175,8 @@ record EventFormatter(ClusterAccess cluster, List<String> subtree, boolean expan
   private boolean isFailureVisible(TransactionRecord failed) {
     Set<NodeId> nodes = new HashSet<>();
     addNodes(failed, List.of(), nodes);
-    NodePositions positions = cluster.loadPositions(nodes, failed.getVerdict().getTimestamp());
+    NodePositions positions =
+        cluster.getPaths().loadPositions(nodes, failed.getVerdict().getTimestamp());
     return !new EventOperations(failed, List.of(), positions, subtree)
         .listVisibleIndexes()
         .isEmpty();

@@ -98,6 +98,7 @@ final class FieldCache {
   private NodeChange readNode(NodeId node, ComparisonQuery.Builder query) {
     query.addNodes(node.toBytes()).setTo(timestamp);
     return cluster
+        .getCalls()
         .readOwner(
             node.placementKey(),
             InspectionRequest.newBuilder().setComparison(query),

@@ -55,9 +55,12 @@ final class IdempotencyKeys {
       byte[] proposed = new byte[SECRET_BYTES];
       new SecureRandom().nextBytes(proposed);
       InspectionResponse response =
-          cluster.callOwner(
-              NodeId.ROOT.placementKey(),
-              InspectionRequest.newBuilder().setIdempotencySecret(ByteString.copyFrom(proposed)));
+          cluster
+              .getCalls()
+              .callOwner(
+                  NodeId.ROOT.placementKey(),
+                  InspectionRequest.newBuilder()
+                      .setIdempotencySecret(ByteString.copyFrom(proposed)));
       known =
           new Secret(
               new Hmac(response.getIdempotencySecret().toByteArray()),

@@ -76,7 +76,7 @@ final class InboxActions {
             ? cluster.findTransaction(resolve.getTransaction())
             : null;
     if (stored != null) {
-      cluster.waitUntilApplied(stored);
+      cluster.getUploads().waitUntilApplied(stored);
     }
   }
 }

@@ -293,9 +293,10 @@ final class InboxRetry {
         .forEach(
             (from, to) ->
                 redirects.put(
-                    cluster.resolveNode(from, timestamp),
-                    cluster.resolveNode(
-                        Arguments.toText(to, "the redirect of " + from), timestamp)));
+                    cluster.getPaths().resolveNode(from, timestamp),
+                    cluster
+                        .getPaths()
+                        .resolveNode(Arguments.toText(to, "the redirect of " + from), timestamp)));
   }
 
   /** Returns the latest attempts of the author's unresolved work that fell with this work. */

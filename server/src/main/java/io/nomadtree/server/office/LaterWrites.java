@@ -85,7 +85,8 @@ final class LaterWrites {
   private ObjectNode formatWrites(Map<NodeId, Set<String>> fieldsByNode) {
     List<NodeId> nodes = fieldsByNode.keySet().stream().limit(MAX_NODE_COUNT).toList();
     isComplete = nodes.size() == fieldsByNode.size();
-    ChangeFormatter formatter = new ChangeFormatter(cluster.loadPositions(nodes, to), _ -> true);
+    ChangeFormatter formatter =
+        new ChangeFormatter(cluster.getPaths().loadPositions(nodes, to), _ -> true);
     for (NodeId node : nodes) {
       addWrites(node, Objects.requireNonNull(fieldsByNode.get(node)), formatter);
     }
@@ -106,10 +107,12 @@ final class LaterWrites {
             .setTo(to)
             .setMaxCount(MAX_VERSIONS_PER_NODE);
     NodeChanges history =
-        cluster.readOwner(
-            node.placementKey(),
-            InspectionRequest.newBuilder().setHistory(query),
-            InspectionResponse::getNodeChanges);
+        cluster
+            .getCalls()
+            .readOwner(
+                node.placementKey(),
+                InspectionRequest.newBuilder().setHistory(query),
+                InspectionResponse::getNodeChanges);
     cluster.reserveReplyMemory(0, history.getSerializedSize());
     List<NodeChange> changes =
         history.getChangesList().stream()

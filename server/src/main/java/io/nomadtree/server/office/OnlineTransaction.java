@@ -110,7 +110,7 @@ final class OnlineTransaction {
       }
       return storeNotFound(e);
     }
-    Verdict verdict = cluster.uploadTransactions(List.of(transaction)).getFirst();
+    Verdict verdict = cluster.getUploads().uploadTransactions(List.of(transaction)).getFirst();
     // Another copy of the request, or another request with its key, can have come first.
     ErrorCode code = verdict.getError().getCode();
     return code == ErrorCode.NOT_FOUND
@@ -131,7 +131,7 @@ final class OnlineTransaction {
             .setMetadata(
                 OperationParser.parseMetadata(request).toBuilder().setRequestHash(requestHash))
             .build();
-    cluster.uploadTransactions(List.of(placeholder));
+    cluster.getUploads().uploadTransactions(List.of(placeholder));
     StoredTransaction stored = cluster.loadUploadedTransaction(id);
     if (TransactionStore.hasContent(stored, placeholder)) {
       throw createNotFound(String.valueOf(error.getMessage()));
@@ -157,7 +157,7 @@ final class OnlineTransaction {
     nodes.removeIf(node -> node.group() == id.getNonce());
     nodes.forEach(node -> attempt.coverPartition(node.placementKey()));
     if (!reader.principal().isAdministrator()) {
-      reader.loadPositions(nodes, attempt.getTimestamp());
+      reader.getPaths().loadPositions(nodes, attempt.getTimestamp());
     }
     return transaction;
   }
@@ -186,7 +186,7 @@ final class OnlineTransaction {
             .filter(selector -> !selector.startsWith("$"))
             .distinct()
             .toList();
-    Predicate<List<String>> grants = cluster.getReadGrants();
+    Predicate<List<String>> grants = cluster.getPaths().getReadGrants();
     List<List<String>> paths = new ArrayList<>();
     for (String selector : selectors) {
       try {
@@ -214,7 +214,7 @@ final class OnlineTransaction {
     if (transaction.getOmission() == Omission.UNRESOLVED_PATH) {
       throw createNotFound("a path or node of this request did not exist when it was first sent");
     }
-    cluster.waitUntilApplied(stored);
+    cluster.getUploads().waitUntilApplied(stored);
     return formatResult(
         stored.getContentHash().isEmpty()
             ? TransactionStore.listCreatedNodes(transaction, stored.getVerdict())

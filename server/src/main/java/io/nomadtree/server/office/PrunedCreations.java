@@ -70,13 +70,15 @@ final class PrunedCreations {
       return inherited;
     }
     NodeId holder =
-        name.isEmpty() ? null : cluster.findLastHolder(parent, name, cluster.getLatestTimestamp());
+        name.isEmpty()
+            ? null
+            : cluster.getPaths().findLastHolder(parent, name, cluster.getLatestTimestamp());
     return holder != null && isCreatedBy(holder, index) ? holder : null;
   }
 
   private @Nullable NodeId findParent(String selector) {
     try {
-      return cluster.resolveLastHolder(selector, cluster.getLatestTimestamp());
+      return cluster.getPaths().resolveLastHolder(selector, cluster.getLatestTimestamp());
     } catch (NomadtreeException e) {
       if (e.getCode() == ErrorCode.NOT_FOUND || e.getCode() == ErrorCode.NOT_AUTHORIZED) {
         return null;
@@ -87,7 +89,8 @@ final class PrunedCreations {
 
   private boolean isCreatedBy(NodeId node, int operationIndex) {
     long timestamp = verdict.getTimestamp();
-    Header header = cluster.loadPositions(List.of(node), timestamp).findHeader(node, timestamp);
+    Header header =
+        cluster.getPaths().loadPositions(List.of(node), timestamp).findHeader(node, timestamp);
     return header != null
         && header.creator().timestamp() == timestamp
         && header.creator().operationIndex() == operationIndex;

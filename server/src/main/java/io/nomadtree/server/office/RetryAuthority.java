@@ -52,6 +52,7 @@ final class RetryAuthority {
         StoreQuery.newBuilder().setSubject(firstAttempt.getAuthor()).setHomeKey(id.getHomeKey());
     List<RecordedGrants> recorded =
         cluster
+            .getCalls()
             .callOwner(id.getHomeKey(), InspectionRequest.newBuilder().setStore(query))
             .getStore()
             .getGrantsList();

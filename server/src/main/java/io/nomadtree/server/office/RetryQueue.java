@@ -109,7 +109,7 @@ final class RetryQueue {
 
   /** Returns the verdict of the only queued transaction. A failure is never stored. */
   Verdict uploadTrial(ClusterAccess uploader, boolean storesCommit) {
-    return uploader.uploadTrial(transactions.getFirst(), storesCommit);
+    return uploader.getUploads().uploadTrial(transactions.getFirst(), storesCommit);
   }
 
   List<Verdict> uploadTransactions(ClusterAccess uploader) {
@@ -128,7 +128,7 @@ final class RetryQueue {
   private List<Verdict> uploadBatch(ClusterAccess uploader, List<Transaction> batch) {
     for (int attempt = 1; !batch.isEmpty(); attempt++) {
       try {
-        return uploader.uploadTransactions(batch);
+        return uploader.getUploads().uploadTransactions(batch);
       } catch (NomadtreeException e) {
         if (!e.isTransient() || attempt == MAX_UPLOAD_ATTEMPTS) {
           throw e;

@@ -209,7 +209,9 @@ final class Reverts {
               .setLabel(LABEL)
               .setBusinessKey(result.get("transaction").textValue());
       Verdict verdict =
-          cluster.uploadTrial(draft.getTransaction().setMetadata(metadata).build(), !isDryRun);
+          cluster
+              .getUploads()
+              .uploadTrial(draft.getTransaction().setMetadata(metadata).build(), !isDryRun);
       if (isCommitted(verdict)) {
         dryRunTree = isDryRun ? tree : null;
         return result

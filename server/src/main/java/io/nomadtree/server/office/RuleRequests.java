@@ -86,11 +86,11 @@ final class RuleRequests {
       // Pruning has removed the operations of the first copy.
       return readRules(cluster);
     }
-    cluster.waitUntilApplied(commit);
+    cluster.getUploads().waitUntilApplied(commit);
     RuleSet.Builder rules = describeCommit(commit);
     StoredRules stored =
         StoredRules.newBuilder().setRules(rules.mergeFrom(parsed)).setDocument(document).build();
-    cluster.callAll(InspectionRequest.newBuilder().setInstallRules(stored));
+    cluster.getCalls().callAll(InspectionRequest.newBuilder().setInstallRules(stored));
     return formatRules(stored, /* isOnAllShards= */ true);
   }
 
@@ -103,7 +103,10 @@ final class RuleRequests {
   /** Returns the rules for the caller's token, from the shard of {@code placementKey}. */
   static CompiledRules loadOwnRules(ClusterAccess cluster, long placementKey) {
     StoredRules stored =
-        cluster.callOwner(placementKey, InspectionRequest.newBuilder().setRules(true)).getRules();
+        cluster
+            .getCalls()
+            .callOwner(placementKey, InspectionRequest.newBuilder().setRules(true))
+            .getRules();
     return new InstalledRules(stored).selectRules(Grants.toGrantSet(cluster.principal()));
   }
 
@@ -144,7 +147,9 @@ final class RuleRequests {
     draft.append(createSet("document", Values.ofText(document)));
     Metadata.Builder metadata =
         Metadata.newBuilder().setLabel("rules").setRequestHash(hashDocument(document));
-    cluster.uploadTransactions(List.of(draft.getTransaction().setMetadata(metadata).build()));
+    cluster
+        .getUploads()
+        .uploadTransactions(List.of(draft.getTransaction().setMetadata(metadata).build()));
   }
 
   private static ByteString hashDocument(String document) {
@@ -212,10 +217,12 @@ final class RuleRequests {
   /** Returns the distinct rules that are the newest of some shard. */
   private static List<StoredRules> listInstalled(ClusterAccess cluster) {
     Set<StoredRules> copies =
-        cluster.foldAll(
-            InspectionRequest.newBuilder().setRules(true),
-            LinkedHashSet::new,
-            (distinct, response) -> distinct.add(response.getRules()));
+        cluster
+            .getCalls()
+            .foldAll(
+                InspectionRequest.newBuilder().setRules(true),
+                LinkedHashSet::new,
+                (distinct, response) -> distinct.add(response.getRules()));
     return List.copyOf(copies);
   }
 

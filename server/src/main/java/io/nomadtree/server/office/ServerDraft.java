@@ -79,13 +79,13 @@ final class ServerDraft implements OperationSink, Replayer.Draft {
   public NodeId resolvePath(String path) {
     List<String> names = grants.parseReadablePath(path);
     if (!names.isEmpty() && !grants.getDescendant(names).allows(Grants.Right.READ)) {
-      throw ClusterAccess.createNoGrant(path);
+      throw PathLookup.createNoGrant(path);
     }
     NodeId node = NodeId.ROOT;
     for (String name : names) {
       NodeId child = findChild(node, name);
       if (child == null) {
-        throw ClusterAccess.createNoPath(path);
+        throw PathLookup.createNoPath(path);
       }
       node = child;
     }

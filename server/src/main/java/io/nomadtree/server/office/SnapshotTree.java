@@ -157,14 +157,16 @@ final class SnapshotTree {
   }
 
   private Map<NodeId, NodeChange> queryReferences(List<NodeId> batch) {
-    return cluster.compareNodes(
-        batch,
-        shardTargets -> {
-          ComparisonQuery.Builder query =
-              ComparisonQuery.newBuilder().setTo(timestamp).setOnlyReferenceSources(true);
-          shardTargets.forEach(target -> query.addNodes(target.toBytes()));
-          return query;
-        });
+    return cluster
+        .getCalls()
+        .compareNodes(
+            batch,
+            shardTargets -> {
+              ComparisonQuery.Builder query =
+                  ComparisonQuery.newBuilder().setTo(timestamp).setOnlyReferenceSources(true);
+              shardTargets.forEach(target -> query.addNodes(target.toBytes()));
+              return query;
+            });
   }
 
   /** Returns null if {@code node} is the root, or is not live. */
@@ -241,13 +243,15 @@ final class SnapshotTree {
   }
 
   private Map<NodeId, NodeChange> readNodes(List<NodeId> batch) {
-    return cluster.compareNodes(
-        batch,
-        shardNodes -> {
-          ComparisonQuery.Builder query = ComparisonQuery.newBuilder().setTo(timestamp);
-          shardNodes.forEach(node -> query.addNodes(node.toBytes()));
-          return query;
-        });
+    return cluster
+        .getCalls()
+        .compareNodes(
+            batch,
+            shardNodes -> {
+              ComparisonQuery.Builder query = ComparisonQuery.newBuilder().setTo(timestamp);
+              shardNodes.forEach(node -> query.addNodes(node.toBytes()));
+              return query;
+            });
   }
 
   private void addNodeOrAbsence(NodeId id, NodeChange change) {
@@ -341,18 +345,21 @@ final class SnapshotTree {
   }
 
   private Map<Slot, ByteString> queryChildren(List<Slot> batch, boolean includesFormer) {
-    return cluster.callOwners(
-        batch,
-        Slot::parent,
-        shardSlots -> {
-          ChildQuery.Builder query =
-              ChildQuery.newBuilder()
-                  .setTimestamp(timestamp)
-                  .setIncludesFormerChildren(includesFormer);
-          shardSlots.forEach(slot -> query.addParents(slot.parent.toBytes()).addNames(slot.name));
-          return InspectionRequest.newBuilder().setChildren(query);
-        },
-        response -> response.getChildren().getChildrenList());
+    return cluster
+        .getCalls()
+        .callOwners(
+            batch,
+            Slot::parent,
+            shardSlots -> {
+              ChildQuery.Builder query =
+                  ChildQuery.newBuilder()
+                      .setTimestamp(timestamp)
+                      .setIncludesFormerChildren(includesFormer);
+              shardSlots.forEach(
+                  slot -> query.addParents(slot.parent.toBytes()).addNames(slot.name));
+              return InspectionRequest.newBuilder().setChildren(query);
+            },
+            response -> response.getChildren().getChildrenList());
   }
 
   private void addHolder(Slot slot, ByteString child) {

@@ -29,7 +29,7 @@ final class TokenRequests {
               .formatted(ending.getSubject()));
     }
     if (!request.getFlag("dryRun")) {
-      cluster.callAll(InspectionRequest.newBuilder().setEndTokens(ending));
+      cluster.getCalls().callAll(InspectionRequest.newBuilder().setEndTokens(ending));
       cluster.sleep(EndedTokens.PROPAGATION_MILLIS);
     }
     return Json.createObject()

@@ -194,7 +194,7 @@ final class TransactionListing {
       nodes.addAll(OperationNodes.listRequiredNodes(conflict.operation));
       timestamp = Math.max(timestamp, conflict.committed.getCommitTimestamp());
     }
-    NodePositions positions = cluster.loadPositions(nodes, timestamp);
+    NodePositions positions = cluster.getPaths().loadPositions(nodes, timestamp);
     Map<CommittedOperation, ObjectNode> formatted = new HashMap<>();
     for (Conflict conflict : conflicts) {
       CommittedOperation committed = conflict.committed;

@@ -49,7 +49,7 @@ final class TreeDiff {
 
   private TreeDiff(ClusterAccess cluster, Arguments request) {
     this.cluster = cluster;
-    subtree = cluster.checkReadable(request.getText("path"));
+    subtree = cluster.getPaths().checkReadable(request.getText("path"));
     maxCount = request.getLimit(DEFAULT_CHANGE_COUNT, MAX_CHANGE_COUNT);
     after =
         request.hasValue("after")
@@ -96,8 +96,9 @@ final class TreeDiff {
     while (index < page.size() && byteCount + pathCharCount < MAX_PAGE_BYTES) {
       List<NodeId> nodes = page.subList(index, Math.min(page.size(), index + NODES_PER_STEP));
       ChangeFormatter formatter =
-          new ChangeFormatter(cluster.loadPositions(nodes, to), path -> path.isWithin(subtree));
-      Map<NodeId, NodeChange> states = cluster.compareNodes(nodes, this::createQuery);
+          new ChangeFormatter(
+              cluster.getPaths().loadPositions(nodes, to), path -> path.isWithin(subtree));
+      Map<NodeId, NodeChange> states = cluster.getCalls().compareNodes(nodes, this::createQuery);
       // A shard answers for fewer nodes if they are large.
       for (NodeId node : nodes.stream().takeWhile(states::containsKey).toList()) {
         NodeChange change =

@@ -108,12 +108,12 @@ final class TreeRequests {
   private static ObjectNode readHistory(
       ClusterAccess cluster, Arguments request, long to, String afterField) {
     int maxCount = request.getLimit(DEFAULT_VERSION_COUNT, MAX_VERSION_COUNT);
-    NodeId node = cluster.resolveLastHolder(request.getText("node"), to);
+    NodeId node = cluster.getPaths().resolveLastHolder(request.getText("node"), to);
     String author = request.getText("author", "");
     String field = request.getText("field", "");
     boolean isFiltered = !author.isEmpty() || !field.isEmpty();
-    Predicate<List<String>> grants = cluster.getReadGrants();
-    NodePositions positions = cluster.loadPositions(List.of(node), to);
+    Predicate<List<String>> grants = cluster.getPaths().getReadGrants();
+    NodePositions positions = cluster.getPaths().loadPositions(List.of(node), to);
     ChangeFormatter formatter =
         new ChangeFormatter(positions, path -> grants.test(path.getNames()));
     NodePath pathAtEnd = positions.findPathAtEnd(node, to);
@@ -132,7 +132,7 @@ final class TreeRequests {
     if (lastPath == null || !isReadable) {
       throw grants.test(List.of())
           ? new NomadtreeException(ErrorCode.NOT_FOUND, "node " + node + " has never existed")
-          : ClusterAccess.createNoGrant("node " + node);
+          : PathLookup.createNoGrant("node " + node);
     }
     HistoryQuery.Builder query =
         HistoryQuery.newBuilder()
@@ -141,10 +141,12 @@ final class TreeRequests {
             .setAfterField(afterField)
             .setMaxCount(isFiltered ? Math.max(maxCount, MIN_SCANNED_VERSION_COUNT) : maxCount);
     NodeChanges history =
-        cluster.readOwner(
-            node.placementKey(),
-            InspectionRequest.newBuilder().setHistory(query),
-            InspectionResponse::getNodeChanges);
+        cluster
+            .getCalls()
+            .readOwner(
+                node.placementKey(),
+                InspectionRequest.newBuilder().setHistory(query),
+                InspectionResponse::getNodeChanges);
     cluster.reserveReplyMemory(0, history.getSerializedSize());
     ObjectNode reply =
         Json.createObject()
@@ -202,7 +204,7 @@ final class TreeRequests {
   private static void checkNameWasReadable(String path, Stream<NodePath> readablePaths) {
     String name = TreePaths.parse(path).getLast();
     if (readablePaths.noneMatch(readable -> NodeNames.selectsName(name, readable.name()))) {
-      throw ClusterAccess.createNoPath(path);
+      throw PathLookup.createNoPath(path);
     }
   }
 

@@ -53,7 +53,8 @@ final class WaitingVerdicts {
     for (int count = 0; hasOmitted && count < MAX_EVALUATION_COUNT; count++) {
       envelope.setId(TransactionIds.create(homeKey, RetryQueue.RANDOM.nextLong() | 1));
       UnchangedRetry retry = UnchangedRetry.create(original, omittedIndexes, envelope.clone());
-      Verdict verdict = uploader.uploadTrial(retry.transaction(), /* storesCommit= */ false);
+      Verdict verdict =
+          uploader.getUploads().uploadTrial(retry.transaction(), /* storesCommit= */ false);
       List<Integer> indexes = retry.originalIndexes();
       verdict
           .getConflictingIndexesList()

@@ -1,0 +1,194 @@
+package io.nomadtree.server.erasure;
+
+import io.nomadtree.protocol.TransactionId;
+import io.nomadtree.server.proto.ErasureProgress;
+import io.nomadtree.server.proto.ErasureRequest;
+import io.nomadtree.server.proto.ErasureResponse;
+import io.nomadtree.server.proto.StoredErasure;
+import io.nomadtree.server.proto.SweepJob;
+import io.nomadtree.server.proto.SweepResult;
+import io.nomadtree.server.shard.Leadership;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Has all shards rewrite their history for the erasures, and later check it, one job at a time.
+ * Confined to the scheduler of the root's shard.
+ */
+final class ClusterSweep {
+  private final Leadership leadership;
+  private final ErasureRegistry registry;
+  private final ErasureCalls calls;
+  private final BooleanSupplier awaitsRestore;
+  private @Nullable SweepJob job;
+
+  ClusterSweep(
+      Leadership leadership,
+      ErasureRegistry registry,
+      ErasureCalls calls,
+      BooleanSupplier awaitsRestore) {
+    this.leadership = leadership;
+    this.registry = registry;
+    this.calls = calls;
+    this.awaitsRestore = awaitsRestore;
+  }
+
+  boolean isRunning() {
+    return job != null;
+  }
+
+  /** Starts or polls a sweep. Yields whether one has ended, and its results are stored. */
+  CompletableFuture<Boolean> poll() {
+    SweepJob current = job;
+    if (current == null) {
+      return planSweep()
+          .thenApplyAsync(
+              planned -> {
+                job = planned.getErasureIdsCount() == 0 ? null : planned;
+                return false;
+              },
+              leadership);
+    }
+    return calls
+        .callAll(ErasureRequest.newBuilder().setSweep(current))
+        .thenComposeAsync(
+            responses -> {
+              if (!responses.stream().allMatch(ErasureResponse::getIsDone)) {
+                return CompletableFuture.completedFuture(false);
+              }
+              job = null;
+              List<SweepResult> results =
+                  responses.stream().flatMap(each -> each.getResultsList().stream()).toList();
+              return registry
+                  .runInOrder(
+                      current.getErasureIdsList(),
+                      id -> recordSweep(current, registry.getErasure(id), results))
+                  .thenApply(_ -> true);
+            },
+            leadership);
+  }
+
+  /** Yields a rewrite, or else a check of the erasures that wait for nothing else. */
+  private CompletableFuture<SweepJob> planSweep() {
+    boolean isRestoring = awaitsRestore.getAsBoolean();
+    List<StoredErasure> unrewritten =
+        registry.listErasures(
+            each ->
+                each.getProgress().getIsInstalled()
+                    && each.getProgress().getRewrittenAt() == 0
+                    && (each.getThrough() != 0 || isRestoring));
+    List<StoredErasure> unclosed =
+        registry.listErasures(
+            each ->
+                !isRestoring
+                    && each.getProgress().getPurgedAt() != 0
+                    && !each.getProgress().getIsClosed());
+    SweepJob.Builder planned =
+        SweepJob.newBuilder().setIsCheck(unrewritten.isEmpty()).setAfter(Long.MAX_VALUE);
+    return registry
+        .runInOrder(
+            unrewritten.isEmpty() ? unclosed : unrewritten,
+            erasure ->
+                listResolvedWork(erasure)
+                    .thenCompose(
+                        resolved ->
+                            (planned.getIsCheck()
+                                    ? canClose(erasure, resolved)
+                                    : CompletableFuture.completedFuture(true))
+                                .thenAccept(
+                                    isDue -> {
+                                      if (isDue) {
+                                        planned
+                                            .addErasureIds(erasure.getId())
+                                            .addAllResolvedWork(resolved)
+                                            .setAfter(
+                                                Math.min(
+                                                    planned.getAfter(),
+                                                    erasure.getProgress().getSweptThrough()));
+                                      }
+                                    })))
+        .thenApplyAsync(
+            _ ->
+                planned
+                    .setId(planned.getErasureIdsCount() == 0 ? 0 : leadership.issueTimestamp())
+                    .build(),
+            leadership);
+  }
+
+  private CompletableFuture<List<TransactionId>> listResolvedWork(StoredErasure erasure) {
+    List<TransactionId> resolved = new ArrayList<>();
+    return registry
+        .runInOrder(
+            erasure.getProgress().getKeptWorkList(),
+            work ->
+                calls
+                    .callOwner(
+                        work.getHomeKey(), ErasureRequest.newBuilder().setReadResolution(work))
+                    .thenAccept(
+                        response -> {
+                          if (response.getIsDone()) {
+                            resolved.add(work);
+                          }
+                        }))
+        .thenApply(_ -> resolved);
+  }
+
+  /** A store that has the revision has uploaded all its work from before the erasure. */
+  private CompletableFuture<Boolean> canClose(StoredErasure erasure, List<TransactionId> resolved) {
+    if (resolved.size() < erasure.getProgress().getKeptWorkCount()) {
+      return CompletableFuture.completedFuture(false);
+    }
+    return calls
+        .callAll(ErasureRequest.newBuilder().setListDevices(erasure.getRevision()))
+        .thenApply(
+            responses -> responses.stream().allMatch(each -> each.getDevices().getCount() == 0));
+  }
+
+  private CompletableFuture<?> recordSweep(
+      SweepJob finished, StoredErasure erasure, List<SweepResult> results) {
+    if (erasure.getThrough() > finished.getId()) {
+      // It was sealed after a job of the restore had begun.
+      return CompletableFuture.completedFuture(null);
+    }
+    long firstKept = finished.getId() + 1;
+    long firstChanged = Long.MAX_VALUE;
+    Set<TransactionId> kept = new LinkedHashSet<>();
+    for (SweepResult result : results) {
+      if (result.getErasureId() == erasure.getId()) {
+        kept.addAll(result.getKeptWorkList());
+        firstKept =
+            result.getFirstKept() == 0 ? firstKept : Math.min(firstKept, result.getFirstKept());
+        firstChanged =
+            result.getFirstChanged() == 0
+                ? firstChanged
+                : Math.min(firstChanged, result.getFirstChanged());
+      }
+    }
+    StoredErasure.Builder updated = erasure.toBuilder();
+    ErasureProgress.Builder progress = updated.getProgressBuilder().setSweptThrough(firstKept - 1);
+    if (!finished.getIsCheck()) {
+      updated.setRevision(leadership.issueTimestamp());
+      progress
+          .setRewrittenAt(updated.getRevision())
+          .clearIsInstalled()
+          .clearPurgedAt()
+          .clearKeptWork();
+    } else if (firstChanged != Long.MAX_VALUE) {
+      // The resolved work stays listed, for the shards that cannot see its resolution.
+      kept.removeAll(progress.getKeptWorkList());
+      progress
+          .setSweptThrough(Math.min(firstKept, firstChanged) - 1)
+          .clearRewrittenAt()
+          .clearPurgedAt();
+    } else {
+      progress.clearKeptWork().setIsClosed(kept.isEmpty());
+    }
+    progress.addAllKeptWork(kept);
+    return registry.saveErasure(updated.build());
+  }
+}
