@@ -340,3 +340,13 @@ test("opens a store of format 1, and can erase its replica", async () => {
   expect(await listFilesWithText(directory, "office")).toEqual([]);
   expect(device.getPendingTransactions()).toHaveLength(1);
 });
+
+test("writes further records together with the state, under the name of their store", async () => {
+  const storage = new RecordingStorage();
+  const store = await DeviceStore.load(storage, "ana");
+
+  await store.write({ records: new Map([["attachment/0", Uint8Array.of(7)]]) });
+
+  expect(storage.snapshots.map((records) => records.has("ana/attachment/0"))).toEqual([true]);
+  expect(await store.readRecord("attachment/0")).toEqual(Uint8Array.of(7));
+});

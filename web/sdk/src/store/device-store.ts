@@ -33,6 +33,8 @@ export interface StoreWrite {
   readonly deletedEntries?: readonly OutboxEntry[];
   /** Stored entries whose transaction and verdict are replaced. */
   readonly replacedEntries?: readonly OutboxEntry[];
+  /** Further records, such as the chunks of an attachment. `readRecord` takes the same keys. */
+  readonly records?: Batch;
   /** Replaces the chunk log. The chunks outside it are deleted. */
   readonly chunkLog?: ChunkLog;
   /** The last chunks of `chunkLog`. */
@@ -114,6 +116,11 @@ export class DeviceStore {
     return entries.find(({ transaction }) => transaction.id === id);
   }
 
+  /** Returns a record of `StoreWrite.records`, or undefined if it is missing or unreadable. */
+  readRecord(key: string): Promise<Uint8Array | undefined> {
+    return callStorage("read", () => this.storage.read(this.#getKey(key)).catch(ignoreUnreadable));
+  }
+
   /** Returns, in sequence order, the uncommitted entries in the files that a repair has replaced. */
   readReplacedEntries(): Promise<OutboxEntry[]> {
     return callStorage("read", () => this.#entryRecords.readReplacedEntries());
@@ -172,6 +179,7 @@ export class DeviceStore {
   async write(write: StoreWrite): Promise<void> {
     const { entries = [], deletedEntries = [], chunkLog = this.chunkLog, newChunks = [] } = write;
     const batch: Batch = new Map();
+    write.records?.forEach((value, key) => batch.set(this.#getKey(key), value));
     const chunkDeletions: Batch = new Map();
     deletedEntries.forEach((entry) => this.#entryRecords.deleteEntry(batch, entry));
     entries.forEach((entry) => this.#entryRecords.putEntry(batch, entry));
