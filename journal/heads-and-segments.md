@@ -81,7 +81,7 @@ In one profile of `bench/measure-sync` with 5,000 devices, flushes took 4.3% of 
 - **Each head that was written back also pruned its partition, and merged all of its segments.** By count, a retention of two minutes would then cost more than the syncs, and more
   as accounts grow. Only a paced pass now prunes a partition that is still written.
 - **A tail that exceeded the cache was derived once for each concurrent reader.** That is the probable cause of one OutOfMemoryError with 24 commits of 10 MB in one partition.
-  Readers now share it. Tails and folds are still in no `MemoryBudget`.
+  Readers now share it. [Both now have a budget](read-memory.md#large-commits-on-a-heap-of-256-mb).
 - **Rows kept 256 bytes of earlier versions.** A download reads a stock counter at a watermark 300 ms old, so nearly each sync derived the warehouse's tail. They now keep two seconds.
 - A partition that was read during a restore stayed in the cache, and its eviction would have stored a head without the restored records. A partition now names its tree.
 - A deleted node keeps its ID, parent and name, because work with a base below the horizon still gets a verdict that names the delete. Removed edges also stay, for

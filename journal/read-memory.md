@@ -90,5 +90,16 @@ removed that. Two heap dumps had only about 150 MB in large arrays. Each commit 
 | 1 MB, the JVM's default for that heap | 12 of 12 |
 | **2 MB**, at which a value of 1 MB is still an ordinary object | 14 of 14 |
 
-Both launchers now use 2 MB below a heap of 500 MB. Folds and derived tails still reserve nothing in a `MemoryBudget`, which is the remaining cause.
+Both launchers now use 2 MB below a heap of 500 MB. 
 Omitting the repeated previous values of a `max` was rejected: it would shrink this test's commits, and not those that write different fields.
+
+Folds and derived tails had reserved nothing. A tail was limited to 16 MiB of records plus one commit, on any heap and in any number of partitions at once.
+
+| Option | Finding |
+|---|---|
+| Pointers in place of large values in a tail | Small operations take more heap than large ones of the same bytes |
+| No reader derives a tail above 1 MiB | Each repricing would make its partition unavailable until the fold, also on a large heap |
+| The head owns the reservation until the fold | A deposed leader never folds, and would keep it |
+| **The open readers of a tail share one reservation, and a fold is a restartable task** | Only tails that are due for a fold count, so a refused read always has a fold to wait for |
+
+One fold still takes a whole commit, so its estimate can exceed the pool. It then runs alone.

@@ -6,6 +6,7 @@ import io.nomadtree.server.proto.ShardEntry;
 import io.nomadtree.server.proto.ShardWrites;
 import io.nomadtree.server.rpc.Futures;
 import io.nomadtree.server.rpc.KeyRange;
+import io.nomadtree.server.runtime.MemoryAccount;
 import io.nomadtree.server.shard.Leadership;
 import io.nomadtree.server.shard.ReadGate;
 import io.nomadtree.server.shard.ShardState;
@@ -125,9 +126,14 @@ public final class PartitionMaintainer {
     long clock = state.getCounters().getClock();
     KeyRange range = leadership.getRange();
     return gate.admit(clock)
-        .thenApplyAsync(
-            admission -> computeStep(job, range, clock, admission),
-            leadership.getEnvironment().getBulkPool())
+        .thenCompose(
+            admission ->
+                state
+                    .getTree()
+                    .getCompactionBudget()
+                    .supplyRestartable(
+                        leadership.getEnvironment().getBulkPool(),
+                        memory -> computeStep(job, range, clock, admission, memory)))
         .thenComposeAsync(
             step -> {
               if (!range.equals(leadership.getRange())) {
@@ -144,14 +150,16 @@ public final class PartitionMaintainer {
       Function<PartitionCompactor, T> job,
       KeyRange range,
       long clock,
-      ReadGate.Admission admission) {
+      ReadGate.Admission admission,
+      MemoryAccount memory) {
     PartitionCompactor compactor =
         state
             .getTree()
             .createCompactor(
                 range::contains,
                 key -> Math.min(clock, admission.getLowestPendingTimestamp(key) - 1),
-                state.getCounters().getHorizon());
+                state.getCounters().getHorizon(),
+                memory);
     T result = job.apply(compactor);
     ShardWrites writes = compactor.finish();
     return new Step<>(

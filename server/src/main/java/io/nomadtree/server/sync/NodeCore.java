@@ -142,7 +142,10 @@ public final class NodeCore implements NodeService {
             new MemoryBudget("reads of shards", settings.evaluationBytes() / 2),
             new MemoryBudget("uploads to the archive", settings.evaluationBytes() / 2),
             steps,
-            new TreeCaches(settings.cacheBytes() - downloadCacheBytes, this::countReplicas),
+            new TreeCaches(
+                settings.cacheBytes() - downloadCacheBytes,
+                settings.evaluationBytes() / 2,
+                this::countReplicas),
             settings.retention(),
             settings.isRestoreTarget(),
             new ErasureService.Node(router, services.clock(), purger, this::listDataNodeIds),

@@ -21,6 +21,11 @@ import org.jspecify.annotations.Nullable;
  * many devices download it, so its items are read in place. Immutable.
  */
 public final class EncodedWrite {
+  /** The record, the values of its index entries, and one temporary copy of those. */
+  private static final int HEAP_BYTES_PER_BYTE = 3;
+
+  private static final int HEAP_BYTES_PER_ITEM = 300;
+
   private final ByteString serialized;
   private final WireReader message;
   private ByteString writer = ByteString.EMPTY;
@@ -29,6 +34,7 @@ public final class EncodedWrite {
   private long timestamp;
   private int partIndex;
   private int unpackingBytes;
+  private int itemCount;
 
   /** A bit for each field number that occurs. */
   private long presentFields;
@@ -38,6 +44,7 @@ public final class EncodedWrite {
     message = WireReader.of(serialized);
     for (WireReader input = openItems(); input.nextField(); ) {
       presentFields |= 1L << input.getNumber();
+      itemCount++;
       switch (input.getNumber()) {
         case PartitionWrite.PLACEMENT_KEY_FIELD_NUMBER -> placementKey = input.getScalar();
         case PartitionWrite.PART_INDEX_FIELD_NUMBER -> partIndex = (int) input.getScalar();
@@ -193,6 +200,11 @@ public final class EncodedWrite {
 
   private boolean has(int fieldNumber) {
     return (presentFields & (1L << fieldNumber)) != 0;
+  }
+
+  /** Returns the heap that deriving its index entries takes. */
+  long estimateDerivationBytes() {
+    return (long) HEAP_BYTES_PER_BYTE * serialized.size() + (long) HEAP_BYTES_PER_ITEM * itemCount;
   }
 
   ByteString getSerialized() {

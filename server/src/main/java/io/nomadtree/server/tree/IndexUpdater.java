@@ -7,7 +7,9 @@ import io.nomadtree.server.storage.RangeCursor;
 import io.nomadtree.server.storage.SortedEntries;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongConsumer;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /**
  * One fold, or one step of pruning or of a sweep, of a partition. It changes a head, and adds the
@@ -26,17 +28,26 @@ final class IndexUpdater {
   private final PartitionUpdate.Builder update;
   private final long placementKey;
   private final long stepNumber;
+  private final LongConsumer reserver;
+  private long heapBytes;
   private final List<StoredSegment> segments;
 
   /** The entries that follow {@link #segments}. */
   private SortedEntries foldedEntries = SortedEntries.EMPTY;
 
-  /** {@code stepNumber} is above that of each earlier step of the partition. */
+  /**
+   * Creates the step.
+   *
+   * @param stepNumber is above that of each earlier step of the partition
+   * @param reserver gets the step's estimated heap before that is allocated
+   */
   IndexUpdater(
       PartitionCache cache,
       PartitionHead.Builder head,
       PartitionUpdate.Builder update,
-      long stepNumber) {
+      long stepNumber,
+      LongConsumer reserver) {
+    this.reserver = reserver;
     this.cache = cache;
     this.head = head;
     this.update = update;
@@ -50,7 +61,7 @@ final class IndexUpdater {
   void fold(long finalThrough) {
     try (var cursor = new RecordCursor(cache.store, placementKey, head.getIndexedThrough())) {
       List<EncodedWrite> records =
-          cursor.takeCommits(finalThrough, RecordCursor.limitBytes(limits.getStepBytes()));
+          takeCommits(cursor, finalThrough, RecordCursor.limitBytes(limits.getStepBytes()));
       if (!records.isEmpty()) {
         foldRecords(records, records.getLast().getTimestamp(), cursor);
         mergeSegments(selectMergeStart(), segments.size());
@@ -73,7 +84,7 @@ final class IndexUpdater {
             : isIndexed ? Math.min(horizon, head.getIndexedThrough()) : horizon;
     try (var cursor = new RecordCursor(cache.store, placementKey, from)) {
       RecordPruner pruner = new RecordPruner(cache.store, update, limits, this::openIndex, from);
-      List<EncodedWrite> records = cursor.takeCommits(end, pruner::addRecord);
+      List<EncodedWrite> records = takeCommits(cursor, end, pruner::addRecord);
       long through = cursor.peekTimestamp() > end ? end : records.getLast().getTimestamp();
       if (!isIndexed) {
         foldRecords(records, through, cursor);
@@ -110,7 +121,7 @@ final class IndexUpdater {
     try (var sweeper = new DeletionSweeper(cache, placementKey, head.getSweepHorizon());
         var cursor = new RecordCursor(cache.store, placementKey, from)) {
       List<EncodedWrite> records =
-          cursor.takeCommits(end, RecordCursor.limitBytes(limits.getStepBytes()));
+          takeCommits(cursor, end, RecordCursor.limitBytes(limits.getStepBytes()));
       records.forEach(record -> sweeper.sweepRecord(record, update));
       head.setSweptThrough(cursor.peekTimestamp() > end ? end : records.getLast().getTimestamp());
       if (head.getSweptThrough() == end && hasSweptEntry(segments.get(index), sweeper)) {
@@ -121,6 +132,21 @@ final class IndexUpdater {
       update.setDropsRows(true);
       head.getSummaryBuilder().clearRows().clearRowKeyCount();
     }
+  }
+
+  private List<EncodedWrite> takeCommits(
+      RecordCursor cursor, long lastTimestamp, Predicate<EncodedWrite> isFull) {
+    return cursor.takeCommits(
+        lastTimestamp,
+        record -> {
+          reserveMemory(record.estimateDerivationBytes());
+          return isFull.test(record);
+        });
+  }
+
+  private void reserveMemory(long addedBytes) {
+    heapBytes += addedBytes;
+    reserver.accept(heapBytes);
   }
 
   private boolean hasSweptEntry(StoredSegment segment, DeletionSweeper sweeper) {
@@ -228,6 +254,8 @@ final class IndexUpdater {
   private void replaceSegments(
       int startIndex, int endIndex, Predicate<byte[]> isDropped, Predicate<byte[]> isFormerEdge) {
     List<StoredSegment> replaced = segments.subList(startIndex, endIndex);
+    // The compressed pages exist in the update and in the serialized entry.
+    reserveMemory(IntStream.range(startIndex, endIndex).mapToLong(this::getSegmentBytes).sum());
     replaced.forEach(segment -> SegmentWriter.deleteSegment(update, segment));
     SegmentWriter writer = new SegmentWriter(update, 2 * stepNumber, limits);
     SegmentWriter formerWriter = new SegmentWriter(update, 2 * stepNumber + 1, limits);

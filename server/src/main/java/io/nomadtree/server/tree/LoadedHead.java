@@ -34,6 +34,9 @@ final class LoadedHead {
   /** Concurrent readers share it also if it is too large for the cache. Guarded by this object. */
   WeakReference<PartitionIndex.@Nullable Tail> lastTail = NO_TAIL;
 
+  /** Null until a reader needs a tail that is due for a fold. Guarded by this object. */
+  @Nullable TailMemory tailMemory;
+
   private final int segmentHeapBytes;
   private final long indexBytes;
   private long through;

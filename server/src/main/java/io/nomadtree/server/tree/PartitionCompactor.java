@@ -5,6 +5,7 @@ import io.nomadtree.server.proto.PartitionHead;
 import io.nomadtree.server.proto.PartitionHeadOrBuilder;
 import io.nomadtree.server.proto.PartitionUpdate;
 import io.nomadtree.server.proto.ShardWrites;
+import io.nomadtree.server.runtime.MemoryAccount;
 import io.nomadtree.server.storage.KeySpace;
 import io.nomadtree.server.storage.RangeCursor;
 import java.util.ArrayList;
@@ -39,6 +40,9 @@ public final class PartitionCompactor {
   private final ShardWrites.Builder writes = ShardWrites.newBuilder();
   private final Set<Long> visitedKeys = new HashSet<>();
   private final List<DirtyPartitions.Task> unfinishedTasks = new ArrayList<>();
+  private final List<DirtyPartitions.Task> takenTasks = new ArrayList<>();
+  private final MemoryAccount memory;
+  private long reservedBytes;
   private long byteCount;
 
   /** See {@link TreeStore#createCompactor}. */
@@ -46,7 +50,9 @@ public final class PartitionCompactor {
       PartitionCache cache,
       LongPredicate isOwned,
       LongUnaryOperator finalTimestamps,
-      long horizon) {
+      long horizon,
+      MemoryAccount memory) {
+    this.memory = memory;
     this.cache = cache;
     this.isOwned = isOwned;
     this.finalTimestamps = finalTimestamps;
@@ -62,6 +68,7 @@ public final class PartitionCompactor {
   public boolean compactDirtyPartitions(long timestamp, long now) {
     for (DirtyPartitions.Task task;
         !isFull() && (task = cache.dirtyPartitions.takeTask(timestamp, now)) != null; ) {
+      takenTasks.add(task);
       if (visitedKeys.contains(task.placementKey())) {
         unfinishedTasks.add(task);
       } else {
@@ -100,6 +107,23 @@ public final class PartitionCompactor {
     return writes.build();
   }
 
+  /** The steps run one after another, so the account holds the largest. */
+  private void reserveMemory(long stepBytes) {
+    if (stepBytes > reservedBytes) {
+      try {
+        memory.addBytes(stepBytes - reservedBytes);
+      } catch (RuntimeException e) {
+        // The budget starts the job again, which must find the same tasks.
+        takenTasks.forEach(
+            task ->
+                cache.dirtyPartitions.addTask(
+                    new DirtyPartitions.Task(task.placementKey(), null, task.continuesPruning())));
+        throw e;
+      }
+      reservedBytes = stepBytes;
+    }
+  }
+
   private boolean isFull() {
     return byteCount >= MAX_ENTRY_BYTES || visitedKeys.size() == MAX_PARTITION_COUNT;
   }
@@ -131,7 +155,8 @@ public final class PartitionCompactor {
             .setBaseBatchNumber(baseBatchNumber)
             .setHeadBatchNumber(snapshot.batchNumber());
     // No earlier update of the partition was computed after this batch.
-    IndexUpdater updater = new IndexUpdater(cache, head, update, baseBatchNumber);
+    IndexUpdater updater =
+        new IndexUpdater(cache, head, update, baseBatchNumber, this::reserveMemory);
     // A partition that is still written waits for a pass, whose rate is limited.
     boolean mayPrune = isPruning || head.getLastPrunableWrite() <= horizon;
     if (mayPrune && isPruningDue(head) && !isFoldDue(head, URGENT_TAIL_FACTOR)) {

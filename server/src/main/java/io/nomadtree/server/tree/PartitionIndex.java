@@ -6,6 +6,8 @@ import io.nomadtree.server.storage.SortedEntries;
 import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -14,8 +16,6 @@ import org.jspecify.annotations.Nullable;
  * later records, which are derived when a read needs them. For one thread at a time.
  */
 final class PartitionIndex {
-  /** Deriving more could exhaust the heap. A fold soon shortens such a tail. */
-  private static final int MAX_DERIVED_BYTES = 16 << 20;
 
   /** The entries of at least the first {@code recordCount} of a head's recent records. */
   record Tail(SortedEntries entries, long recordCount) {}
@@ -25,11 +25,15 @@ final class PartitionIndex {
   final Partition partition;
   final LoadedHead head;
   private final PartitionCache cache;
+  private final Set<TailMemory> reservations;
   private final long placementKey;
   private @Nullable Tail tail;
   private long tailBatchNumber;
 
-  PartitionIndex(PartitionCache cache, Partition partition, LoadedHead head) {
+  /** The caller removes its reader from all that is added to {@code reservations}. */
+  PartitionIndex(
+      PartitionCache cache, Partition partition, LoadedHead head, Set<TailMemory> reservations) {
+    this.reservations = reservations;
     this.cache = cache;
     this.partition = partition;
     this.head = head;
@@ -83,12 +87,18 @@ final class PartitionIndex {
 
   /** Returns null if one of the records has been pruned. */
   @Nullable List<EncodedWrite> loadRecords(List<ChangeLog.Position> positions) {
+    return loadRecords(positions, _ -> {});
+  }
+
+  private @Nullable List<EncodedWrite> loadRecords(
+      List<ChangeLog.Position> positions, Consumer<EncodedWrite> reserver) {
     List<EncodedWrite> records = new ArrayList<>(positions.size());
     for (ChangeLog.Position position : positions) {
       EncodedWrite record = ChangeLog.loadRecord(cache.store, placementKey, position);
       if (record == null) {
         return null;
       }
+      reserver.accept(record);
       records.add(record);
     }
     return records;
@@ -117,33 +127,56 @@ final class PartitionIndex {
         queryRecords(
             recent ->
                 new Listing(
-                    head.getTailBytes() > MAX_DERIVED_BYTES
-                        ? null
-                        : known == null
-                            ? recent.listAllFrom(head.indexedThrough + 1, ChangeLog.MAX_GET_COUNT)
-                            : recent.listAfter(known.recordCount),
+                    known == null
+                        ? recent.listAllFrom(head.indexedThrough + 1, ChangeLog.MAX_GET_COUNT)
+                        : recent.listAfter(known.recordCount),
                     recent.getTotalCount()));
+    long knownBytes = known == null ? 0 : known.entries.estimateHeapBytes();
+    reserveMemory(Math.max(knownBytes, head.getTailBytes()));
     if (known != null && listing.totalCount == known.recordCount) {
       return known;
     }
-    List<EncodedWrite> records = listing.positions == null ? null : loadRecords(listing.positions);
+    long[] heapBytes = {knownBytes};
+    Consumer<EncodedWrite> reserver =
+        record -> reserveMemory(heapBytes[0] += record.estimateDerivationBytes());
+    List<EncodedWrite> records =
+        listing.positions == null ? null : loadRecords(listing.positions, reserver);
     SortedEntries entries = known == null || records == null ? SortedEntries.EMPTY : known.entries;
     return new Tail(
         IndexDeriver.extendTail(
             entries,
-            records != null ? records : readTail(),
+            records != null ? records : readTail(reserver),
             fingerprint -> cache.segments.openCursors(placementKey, head.segments, fingerprint)),
         listing.totalCount);
   }
 
-  private List<EncodedWrite> readTail() {
+  /**
+   * Throws if the tail is due for a fold, and {@code byteCount} is not free. Needs the head's
+   * monitor.
+   */
+  private void reserveMemory(long byteCount) {
+    if (!head.isFoldDue(cache.caches.limits)) {
+      return;
+    }
+    if (head.tailMemory == null) {
+      head.tailMemory = new TailMemory(cache.caches.tailBudget);
+    }
+    if (reservations.add(head.tailMemory)) {
+      head.tailMemory.addReader();
+    }
+    if (!head.tailMemory.tryGrow(byteCount)) {
+      cache.dirtyPartitions.markDue(placementKey);
+      throw Futures.createUnavailable(
+          "the index of partition %016x is being built".formatted(placementKey));
+    }
+  }
+
+  private List<EncodedWrite> readTail(Consumer<EncodedWrite> reserver) {
     try (RecordCursor cursor = new RecordCursor(cache.store, placementKey, head.indexedThrough)) {
-      List<EncodedWrite> records =
-          cursor.takeCommits(NodeHistory.LATEST, RecordCursor.limitBytes(MAX_DERIVED_BYTES));
-      if (cursor.peekTimestamp() != NodeHistory.LATEST) {
-        cache.dirtyPartitions.markDue(placementKey);
-        throw Futures.createUnavailable(
-            "the index of partition %016x is being built".formatted(placementKey));
+      List<EncodedWrite> records = new ArrayList<>();
+      for (EncodedWrite record; (record = cursor.takeRecord()) != null; ) {
+        reserver.accept(record);
+        records.add(record);
       }
       // A reader that finds a node here must find the rest of its commit in the rows.
       cache.batches.awaitStartedBatch();

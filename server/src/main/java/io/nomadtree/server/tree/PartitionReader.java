@@ -7,7 +7,9 @@ import io.nomadtree.server.rpc.Futures;
 import io.nomadtree.server.storage.RangeCursor;
 import io.nomadtree.server.storage.SortedEntries;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +30,7 @@ final class PartitionReader implements AutoCloseable {
   private final DecodedBlocks decodedBlocks = new DecodedBlocks();
 
   private final DecodedBlocks blocksWithoutFields = new DecodedBlocks();
+  private final Set<TailMemory> tailReservations = new HashSet<>(0);
   private @Nullable Block lastBlock;
   private @Nullable EncodedWrite lastRecord;
   private @Nullable RangeCursor storeCursor;
@@ -77,7 +80,7 @@ final class PartitionReader implements AutoCloseable {
       LoadedHead head = partition.getHead();
       head = head != null ? head : cache.loadHead(partition);
       if (head != null) {
-        index = new PartitionIndex(cache, partition, head);
+        index = new PartitionIndex(cache, partition, head, tailReservations);
         return index;
       }
     }
@@ -290,6 +293,9 @@ final class PartitionReader implements AutoCloseable {
 
   @Override
   public void close() {
+    tailReservations.forEach(TailMemory::removeReader);
+    tailReservations.clear();
+    index = null;
     if (storeCursor != null) {
       storeCursor.close();
       storeCursor = null;

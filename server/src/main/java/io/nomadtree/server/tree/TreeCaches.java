@@ -2,6 +2,7 @@ package io.nomadtree.server.tree;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import io.nomadtree.server.runtime.MemoryBudget;
 import io.nomadtree.server.storage.SortedEntries;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntSupplier;
@@ -22,10 +23,18 @@ public final class TreeCaches {
 
   private static final int MAX_TABLE_SIZE_SHIFT = 10;
 
+  /** A busy partition's tail fits in it while its fold runs. */
+  private static final long MIN_POOL_BYTES = 8 << 20;
+
   final RowCache partitions;
   final NetChangeCache netChanges;
   final ChangeTail.Memory changeTail;
   final TreeLimits limits;
+
+  /** For the derived tails that are due for a fold, while readers use them. */
+  final MemoryBudget tailBudget;
+
+  final MemoryBudget compactionBudget;
 
   /** Immutable values: the pages and directories of segments, and the entries of tails. */
   private final Cache<Object, IndexPart> indexParts;
@@ -36,11 +45,18 @@ public final class TreeCaches {
   private final AtomicInteger treeCount = new AtomicInteger();
 
   public TreeCaches(long maxBytes) {
-    this(maxBytes, () -> 1);
+    this(maxBytes, maxBytes, () -> 1);
   }
 
-  /** {@code replicaCount} supplies the number of replicas that the map gives this node. */
-  public TreeCaches(long maxBytes, IntSupplier replicaCount) {
+  /**
+   * Creates empty caches.
+   *
+   * @param poolBytes the capacity of each pool of the budgets for tails and for compactions
+   * @param replicaCount supplies the number of replicas that the map gives this node
+   */
+  public TreeCaches(long maxBytes, long poolBytes, IntSupplier replicaCount) {
+    tailBudget = new MemoryBudget("derived tails", Math.max(MIN_POOL_BYTES, poolBytes));
+    compactionBudget = new MemoryBudget("compactions", Math.max(MIN_POOL_BYTES, poolBytes));
     this.maxBytes = maxBytes;
     this.replicaCount = replicaCount;
     partitions = new RowCache(maxBytes / 20 * 10);

@@ -7,6 +7,8 @@ import io.nomadtree.server.proto.LayoutState;
 import io.nomadtree.server.proto.PartitionUpdate;
 import io.nomadtree.server.proto.PartitionWrite;
 import io.nomadtree.server.proto.ShardWrites;
+import io.nomadtree.server.runtime.MemoryAccount;
+import io.nomadtree.server.runtime.MemoryBudget;
 import io.nomadtree.server.storage.KeySpace;
 import io.nomadtree.server.storage.KeyValueStore;
 import io.nomadtree.server.storage.RangeCursor;
@@ -109,10 +111,19 @@ public final class TreeStore {
    *
    * @param isOwned selects the partitions in the shard's range
    * @param finalTimestamps gives for a partition a timestamp up to which all records are applied
+   * @param memory an account of {@link #getCompactionBudget}
    */
   public PartitionCompactor createCompactor(
-      LongPredicate isOwned, LongUnaryOperator finalTimestamps, long horizon) {
-    return new PartitionCompactor(cache, isOwned, finalTimestamps, horizon);
+      LongPredicate isOwned,
+      LongUnaryOperator finalTimestamps,
+      long horizon,
+      MemoryAccount memory) {
+    return new PartitionCompactor(cache, isOwned, finalTimestamps, horizon, memory);
+  }
+
+  /** All trees of a node have the same. */
+  public MemoryBudget getCompactionBudget() {
+    return cache.caches.compactionBudget;
   }
 
   /**

@@ -12,6 +12,7 @@ import io.nomadtree.server.proto.LogUpdate;
 import io.nomadtree.server.proto.PartitionWrite;
 import io.nomadtree.server.proto.ShardWrites;
 import io.nomadtree.server.proto.StoredWriter;
+import io.nomadtree.server.runtime.MemoryAccount;
 import io.nomadtree.server.storage.KeyBuilder;
 import io.nomadtree.server.storage.KeySpace;
 import io.nomadtree.server.storage.KeyValueStore;
@@ -28,6 +29,7 @@ import java.util.function.UnaryOperator;
 public final class TreeFixture {
   private final KeyValueStore store;
   private final long cacheBytes;
+  private long poolBytes = Long.MAX_VALUE / 4;
   private volatile TreeStore tree;
   private long clock;
 
@@ -54,8 +56,14 @@ public final class TreeFixture {
     }
   }
 
+  /** Restarts with memory budgets whose pools have {@code newPoolBytes}. */
+  void restart(long newPoolBytes) {
+    poolBytes = newPoolBytes;
+    restart();
+  }
+
   public void restart() {
-    tree = new TreeStore(store, clock, new TreeCaches(cacheBytes));
+    tree = new TreeStore(store, clock, new TreeCaches(cacheBytes, poolBytes, () -> 1));
     tree.getDirtyPartitions().setListener(() -> {});
   }
 
@@ -88,7 +96,8 @@ public final class TreeFixture {
 
   /** Returns the next entry for the partitions that are due, or dirty since {@code timestamp}. */
   public ShardWrites.Builder computeCompaction(long timestamp, long finalThrough, long horizon) {
-    PartitionCompactor compactor = tree.createCompactor(_ -> true, _ -> finalThrough, horizon);
+    PartitionCompactor compactor =
+        tree.createCompactor(_ -> true, _ -> finalThrough, horizon, new MemoryAccount(_ -> {}));
     compactor.compactDirtyPartitions(timestamp, clock);
     return compactor.finish().toBuilder();
   }
@@ -141,7 +150,8 @@ public final class TreeFixture {
   public int prune(long horizon) {
     int entryCount = compactAll(0);
     for (OptionalLong key = OptionalLong.of(0); key.isPresent(); entryCount++) {
-      PartitionCompactor compactor = tree.createCompactor(_ -> true, _ -> clock, horizon);
+      PartitionCompactor compactor =
+          tree.createCompactor(_ -> true, _ -> clock, horizon, new MemoryAccount(_ -> {}));
       key = compactor.prunePartitions(key.getAsLong(), 20);
       apply(compactor.finish().toBuilder());
     }
