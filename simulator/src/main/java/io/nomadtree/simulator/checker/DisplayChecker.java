@@ -113,8 +113,9 @@ final class DisplayChecker {
         && !verdict.hasDependsOn()
         && !(guard.kind() == GuardFailure.UNSEEN_CHANGE && isBehindExpansion)
         && guard.kind() != GuardFailure.NODE_REDIRECTED // No view shows a redirect.
-        && isCheckedOnDevice(chain)) {
-      report(
+        && !guard.isLeftToCommit()
+ && isCheckedOnDevice(chain)) {
+ report(
           chain,
           Promise.JUSTIFIED_REFUSAL,
           "it is invalid for " + guard + ", but the device checked that guard on the whole tree");

@@ -1,5 +1,6 @@
 package io.nomadtree.simulator.checker;
 
+import java.util.TreeMap;
 import com.google.protobuf.ByteString;
 import io.nomadtree.protocol.Delete;
 import io.nomadtree.protocol.Ensure;
@@ -369,6 +370,7 @@ final class Evaluation {
     Expansion expansion = merge.getWithChildren() ? Expansion.create(tree, node, into) : null;
     checkDiscarded(new DiscardGuard(tree, chain, node, expansion));
     if (expansion != null && failure == null) {
+      requireFreeNames(expansion, node);
       chain.getExpansionFacts().addAll(expansion.listReadFacts(tree));
     }
     return operation;
@@ -517,22 +519,60 @@ final class Evaluation {
     if (holder != null && holder.getId().equals(claimantId)) {
       return;
     }
-    for (Normalizer.Form form : List.of(Normalizer.Form.NFC, Normalizer.Form.NFD)) {
-      if (holder == null || holder.getId().equals(claimantId)) {
-        holder = parent.findLiveChild(Normalizer.normalize(name, form));
+    if (holder == null) {
+      holder = findHolderInOtherForm(parent, name, claimantId);
+    }
+    if (holder != null) {
+      boolean isLookedUp =
+          List.of(
+                  name,
+                  Normalizer.normalize(name, Normalizer.Form.NFC),
+                  Normalizer.normalize(name, Normalizer.Form.NFD))
+              .contains(holder.getName());
+      throw abort(createNameFailure(holder, claimantId, !isLookedUp));
+    }
+  }
+
+  private static @Nullable ModelNode findHolderInOtherForm(
+      ModelNode parent, String name, @Nullable ByteString allowedId) {
+    return parent.listChildrenInOtherForm(name).stream()
+        .filter(child -> !child.getId().equals(allowedId))
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** Requires that no child which the expansion moves or copies meets another form of its name. */
+  private void requireFreeNames(Expansion expansion, ModelNode duplicate)
+      throws InapplicableException {
+    Map<ByteString, FailedGuard> failuresByChildId =
+        new TreeMap<>(ByteString.unsignedLexicographicalComparator());
+    for (Expansion.Pair pair : expansion.pairs()) {
+      if (pair.isCopy()) {
+        continue;
+      }
+      ModelNode survivor = tree.getNode(pair.destinationId());
+      for (ModelNode child : pair.source().listChildren()) {
+        ModelNode namesake = survivor.findLiveChild(child.getName());
+        ModelNode holder = findHolderInOtherForm(survivor, child.getName(), duplicate.getId());
+        if (holder != null && (namesake == null || namesake.equals(duplicate))) {
+          failuresByChildId.put(child.getId(), createNameFailure(holder, child.getId(), true));
+        }
       }
     }
-    if (holder == null || holder.getId().equals(claimantId)) {
-      return;
+    if (!failuresByChildId.isEmpty()) {
+      throw abort(failuresByChildId.values().iterator().next());
     }
-    List<Fact> facts = new ArrayList<>(Fact.listPosition(holder.getId()));
+  }
+
+  private FailedGuard createNameFailure(ModelNode holder, @Nullable ByteString claimantId, boolean isLeftToCommit) {
+ List<Fact> facts = new ArrayList<>(Fact.listPosition(holder.getId()));
     ByteString claimant =
         claimantId == null
             ? Outcome.createPlain(chain.getTransaction(), chain.getIndex()).nodeId()
             : claimantId;
     facts.add(Fact.of(claimant, Aspect.PARENT));
     facts.add(Fact.of(claimant, Aspect.NAME));
-    throw abort(FailedGuard.of(GuardFailure.NAME_TAKEN, facts));
+    return new FailedGuard(GuardFailure.NAME_TAKEN, facts, null, null, isLeftToCommit);
   }
 
   private void requireOutside(ModelNode destination, ModelNode node) throws InapplicableException {

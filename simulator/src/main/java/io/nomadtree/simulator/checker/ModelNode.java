@@ -1,5 +1,8 @@
 package io.nomadtree.simulator.checker;
 
+import java.util.HashSet;
+import java.util.Set;
+import java.text.Normalizer;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.nomadtree.protocol.Field;
@@ -36,6 +39,10 @@ final class ModelNode {
   private List<ModelNode> allChildren = List.of();
 
   private Map<String, ModelNode> liveChildrenByName = Map.of();
+
+  /** The names that children have or have had, and that are not in NFC. */
+  private Set<String> uncomposedNames = Set.of();
+
   private long headerDigest;
   private long fieldDigest;
 
@@ -153,6 +160,18 @@ final class ModelNode {
     return allChildren;
   }
 
+  /** Returns the live children whose names differ from {@code name} but have its NFC form. */
+  List<ModelNode> listChildrenInOtherForm(String name) {
+    String composed = Normalizer.normalize(name, Normalizer.Form.NFC);
+    return Stream.concat(Stream.of(composed), uncomposedNames.stream())
+        .filter(other -> !other.equals(name))
+        .filter(other -> Normalizer.normalize(other, Normalizer.Form.NFC).equals(composed))
+        .sorted()
+        .map(liveChildrenByName::get)
+        .filter(Objects::nonNull)
+        .toList();
+  }
+
   @Nullable ModelNode findLiveChild(String name) {
     return liveChildrenByName.get(name);
   }
@@ -268,6 +287,10 @@ final class ModelNode {
         parent.liveChildrenByName = new HashMap<>(4);
       }
       parent.liveChildrenByName.put(position.name(), this);
+      if (!Normalizer.isNormalized(position.name(), Normalizer.Form.NFC)) {
+        parent.uncomposedNames = new HashSet<>(parent.uncomposedNames);
+        parent.uncomposedNames.add(position.name());
+      }
     }
     addSubtreeToAncestors(1);
   }

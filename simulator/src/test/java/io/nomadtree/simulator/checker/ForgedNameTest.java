@@ -75,16 +75,28 @@ class ForgedNameTest {
     scenario.assertJudged(isRefused);
   }
 
-  /**
-   * A merge with children compares names by their bytes, and so can put both forms side by side.
-   */
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void letsANodeBesideTheOtherFormOnlyKeepItsName(boolean keepsName) {
-    ByteString composed = rep.commit(insert(BOLT, NFC), insert(TERMS, NFD)).getNodeId(0);
-    rep.commit(mergeWithChildren(TERMS, BOLT));
+  void reportsAMergeThatPutsTwoFormsSideBySide(boolean isRefused) {
+    rep.commit(insert(TERMS, MIXED));
+    Upload sibling = office.commit(insert(BOLT, NFC));
+    Upload merge = rep.send(mergeWithChildren(TERMS, BOLT));
 
-    rep.commit(rename(composed, keepsName ? NFC : MIXED));
+    if (isRefused) {
+      merge.refuse(NAME_TAKEN, sibling.getOperation(0));
+    } else {
+      merge.commit();
+    }
+
+    scenario.assertJudged(isRefused);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void letsOnlyItsHolderTakeAnotherFormOfAName(boolean keepsName) {
+    Upload inserts = rep.commit(insert(BOLT, MIXED), insert(BOLT, "other"));
+
+    rep.commit(rename(inserts.getNodeId(keepsName ? 0 : 1), NFC));
 
     scenario.assertJudged(keepsName);
   }
