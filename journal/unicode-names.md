@@ -20,3 +20,18 @@ those with a supplied prefix and an NFC suffix. A path in NFC has one, and needs
 
 `mergeWithChildren` copies an ensured child with its exact name. With normalization, the copy could be
 an existing NFC child, whose fields it would overwrite.
+
+## Siblings in any spelling
+
+The first guard looked up a name's NFC and NFD forms. It missed mixed spellings, `K` against the Kelvin sign, and each child of a `mergeWithChildren`.
+Now all spellings of a name share one lock and one fact, which lists the holder of each.
+
+| How the shard finds the spellings | Result |
+|---|---|
+| Key the edges by the NFC form | Changes the order of siblings, and each reader of edges |
+| A second index entry for a name that is not in NFC | Pruning, sweeps and migration would all have to know it |
+| The name's fingerprint hashes its NFC form, and a hit scans the siblings | Each false positive of a segment's filter reads all siblings, so an import is quadratic |
+| The same, but the scan skips each prefix that no spelling has | Chosen. An unused name costs nothing more, and no stored key changes |
+
+A merge is refused instead of combining the two children. Combining would change both SDKs' views and the forwarding by names,
+and would put an order at a path that its author's grant does not cover.

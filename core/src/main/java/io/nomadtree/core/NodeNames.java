@@ -43,8 +43,8 @@ public final class NodeNames {
   }
 
   /**
-   * Returns the names that no sibling of a node called {@code name} may have: {@code name} first,
-   * and then its NFC and NFD forms if they differ. An unnamed node has none.
+   * Returns the spellings that a view looks up to tell whether {@code name} is taken: {@code name}
+   * first, and then its NFC and NFD forms if they differ. An unnamed node has none.
    */
   public static List<String> listConflictingNames(String name) {
     if (isAscii(name)) {
@@ -54,6 +54,32 @@ public final class NodeNames {
         .distinct()
         .filter(spelling -> !isTooLong(spelling))
         .collect(Collectors.toList());
+  }
+
+  /** Returns false if no other text has the NFC form of {@code name}. */
+  public static boolean canHaveOtherSpellings(String name) {
+    for (int i = 0; i < name.length(); i++) {
+      // These are the NFC forms of U+212A, U+037E and U+1FEF.
+      char character = name.charAt(i);
+      if (character >= 0x80 || character == 'K' || character == ';' || character == '`') {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns whether {@code prefix} begins some text that has the NFC form of {@code name}. */
+  public static boolean isPrefixOfSpelling(String prefix, String name) {
+    String decomposed = Normalizer.normalize(name, Normalizer.Form.NFD);
+    StringBuilder suffix = new StringBuilder(decomposed);
+    for (int codePoint : Normalizer.normalize(prefix, Normalizer.Form.NFD).codePoints().toArray()) {
+      int index = suffix.indexOf(new String(Character.toChars(codePoint)));
+      if (index < 0) {
+        return false;
+      }
+      suffix.delete(index, index + Character.charCount(codePoint));
+    }
+    return Normalizer.normalize(prefix + suffix, Normalizer.Form.NFD).equals(decomposed);
   }
 
   /** Returns the end of a {@code NAME_TAKEN} message about a sibling called {@code takenName}. */
@@ -91,8 +117,8 @@ public final class NodeNames {
   /**
    * Normalizing can take quadratic time, so a name that is too long in every form is left as is.
    */
-  private static String toNfc(String name) {
-    return name.length() > MAX_SPELLING_LENGTH
+  public static String toNfc(String name) {
+    return isAscii(name) || name.length() > MAX_SPELLING_LENGTH
         ? name
         : Normalizer.normalize(name, Normalizer.Form.NFC);
   }

@@ -89,7 +89,7 @@ public final class NormalizeNamesCommand extends JsonLinesCommand {
             lineage.isEmpty() ? path.replaceFirst("/$", "") : lineage.peek().path() + "/" + name;
         Set<String> siblingNames =
             lineage.isEmpty() ? new HashSet<>() : lineage.peek().childNames();
-        if (NodeNames.listConflictingNames(name).size() > 1) {
+        if (NodeNames.canHaveOtherSpellings(name)) {
           siblingNames.add(name);
         }
         lineage.push(new NodeLocation(id, name, nodePath, siblingNames, new HashSet<>()));

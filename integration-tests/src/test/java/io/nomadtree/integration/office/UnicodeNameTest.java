@@ -5,24 +5,30 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.sun.net.httpserver.HttpServer;
 import io.nomadtree.client.Device;
 import io.nomadtree.client.view.GuardException;
 import io.nomadtree.client.view.TreeNode;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.integration.commands.CommandResult;
-import io.nomadtree.integration.device.ClusterTestBase;
 import io.nomadtree.protocol.Ensure;
 import io.nomadtree.protocol.Operation;
 import io.nomadtree.protocol.Rename;
 import io.nomadtree.protocol.Subscription;
 import io.nomadtree.server.json.Json;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.URLEncoder;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.api.io.TempDir;
 
 /** The two Unicode forms of one name select one node, through the SDK and the JSON API. */
 class UnicodeNameTest extends OfficeTestBase {
@@ -195,19 +201,39 @@ class UnicodeNameTest extends OfficeTestBase {
   }
 
   @Test
-  void commandLeavesSiblingsWithOneNfcNameApart() {
-    NodeId top = NodeId.parse(admin.getId("~"));
-    NodeId stored = ensureExactName(openDevice(admin), top, MIXED);
-    admin.commit(formatEnsure("~", MIXED_IN_NFC));
+  void commandLeavesSiblingsWithOneNfcNameApart(@TempDir Path directory) throws IOException {
+    // Only an earlier release can have stored such a pair, so a stub lists it.
+    String page =
+        "{'nodes':[{'id':'1'},{'id':'2','parent':'1','name':'%s'},{'id':'3','parent':'1','name':'%s'}]}"
+            .formatted(MIXED, MIXED_IN_NFC)
+            .replace('\'', '"');
+    List<String> requests = new CopyOnWriteArrayList<>();
+    HttpServer node =
+        HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
+    node.createContext(
+        "/",
+        exchange -> {
+          try (exchange) {
+            requests.add(exchange.getRequestURI().getPath());
+            exchange.getResponseHeaders().set("Content-Type", "application/json");
+            exchange.sendResponseHeaders(200, 0);
+            exchange.getResponseBody().write(page.getBytes(UTF_8));
+          }
+        });
+    node.start();
+    try {
+      CommandResult result =
+          CommandResult.runCommand(
+              "normalize-names",
+              "--url=http://127.0.0.1:" + node.getAddress().getPort(),
+              "--token-file=" + Files.writeString(directory.resolve("token"), "a.b.c"));
 
-    CommandResult result =
-        CommandResult.runCommand(
-            "normalize-names", topPath, "--cluster", ClusterTestBase.getSharedDirectory());
-
-    assertThat(result.exitCode()).isEqualTo(1);
-    assertThat(result.output()).contains("unconverted", "a sibling has the NFC name");
-    admin.commit(formatEnsure("~", MIXED_IN_NFC));
-    assertFails(() -> createCaller(MIXED_IN_NFC).getId(stored.toString()), "NOT_AUTHORIZED");
+      assertThat(result.exitCode()).isEqualTo(1);
+      assertThat(result.output()).contains("unconverted", "a sibling has the NFC name");
+      assertThat(requests).containsExactly("/v1/nodes");
+    } finally {
+      node.stop(0);
+    }
   }
 
   @Test
@@ -218,7 +244,6 @@ class UnicodeNameTest extends OfficeTestBase {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void refusesASiblingOfAStoredNameInAMixedForm() {
     ensureExactName(openDevice(admin), NodeId.parse(admin.getId("~")), MIXED);
 
@@ -227,7 +252,6 @@ class UnicodeNameTest extends OfficeTestBase {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void mergeWithChildrenLeavesOneFormOfAName() {
     Device office = openDevice(admin);
     NodeId westId = NodeId.parse(admin.getId("~/west"));

@@ -2,7 +2,6 @@ package io.nomadtree.server.commit;
 
 import com.google.protobuf.ByteString;
 import io.nomadtree.core.NodeId;
-import io.nomadtree.core.NodeNames;
 import io.nomadtree.core.Values;
 import io.nomadtree.core.codec.DecodedOperation;
 import io.nomadtree.core.rules.CompiledRules;
@@ -139,12 +138,10 @@ final class Planner {
   }
 
   private void planSlot(NodeId parent, String name) {
-    if (!isNew(parent)) {
-      for (String spelling : NodeNames.listConflictingNames(name)) {
-        Cell slot = new Cell(parent, spelling);
-        needs.addLock(LockKey.ofSlot(slot), spelling.equals(name) ? Lock.EXCLUSIVE : Lock.READ);
-        needs.addQuery(new Query.Slot(slot));
-      }
+    if (!isNew(parent) && !name.isEmpty()) {
+      Cell slot = NameHolders.createKey(parent, name);
+      needs.addLock(LockKey.ofSlot(slot), Lock.EXCLUSIVE);
+      needs.addQuery(new Query.Slot(slot));
     }
   }
 

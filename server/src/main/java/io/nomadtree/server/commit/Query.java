@@ -40,7 +40,7 @@ sealed interface Query
     }
   }
 
-  /** The holder of a name. */
+  /** The holders of all spellings of a name, which is in NFC. */
   record Slot(Cell cell) implements Query {
     @Override
     public NodeId getNode() {

@@ -145,7 +145,8 @@ final class ReadRequests {
       LockState state = facts.getLock(LockKey.ofSlot(slot));
       child.isEnsurePlanned = true;
       child.isQueried = true;
-      addLock(state, Lock.ENSURE);
+      // The shard derives the child of an ENSURE lock from its key, which is in NFC.
+      addLock(state, state.name.equals(slot.name()) ? Lock.ENSURE : Lock.EXCLUSIVE);
       items.add(new Query.Ensure(state, child));
     }
   }

@@ -42,7 +42,10 @@ final class ReadSet {
   final EntryTable<FieldState> fields;
   final Map<Query.PastField, FieldFact> pastFields = new LinkedHashMap<>();
   final Map<Query.WriterSummary, List<Writer>> writerSummaries = new HashMap<>();
-  final Map<Cell, TreeFacts.Slot> slots = new LinkedHashMap<>();
+
+  /** By {@link NameHolders#createKey}. */
+  final Map<Cell, NameHolders> slots = new LinkedHashMap<>();
+
   final Map<ReadRequests.Since, SubtreeFact> subtrees = new LinkedHashMap<>();
   final Map<ReadRequests.Since, ChildrenFact> children = new LinkedHashMap<>();
   final Map<ReadRequests.Since, DetailFact> details = new LinkedHashMap<>();

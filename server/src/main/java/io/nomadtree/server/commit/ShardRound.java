@@ -163,8 +163,13 @@ final class ShardRound {
   }
 
   private void readSlot(Cell slot, PackedReader input) {
-    NodeId child = input.readOptionalNode();
-    facts.slots.put(slot, new TreeFacts.Slot(child, child != null && input.readBoolean()));
+    NameHolders holders = NameHolders.NONE;
+    for (NodeId child; (child = input.readOptionalNode()) != null; ) {
+      TreeFacts.Slot holder = new TreeFacts.Slot(child, input.readBoolean());
+      String spelling = input.readText();
+      holders = holders.withHolder(spelling.isEmpty() ? slot.name() : spelling, holder);
+    }
+    facts.slots.put(slot, holders);
   }
 
   private void readOtherFields(PackedReader input) {

@@ -179,8 +179,7 @@ final class TreeOverlay implements TreeEffects {
       if (!tree.isNew(position.parent())) {
         needs.addLock(LockKey.ofSlot(slot), Lock.EXCLUSIVE);
       }
-      Slot previous = tree.replaceSlot(slot, holder);
-      undoLog.add(() -> tree.replaceSlot(slot, previous));
+      undoLog.add(tree.replaceSlot(slot, holder));
     }
   }
 

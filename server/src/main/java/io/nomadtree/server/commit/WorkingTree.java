@@ -32,6 +32,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -67,7 +68,7 @@ final class WorkingTree implements TreeFacts {
   private final ReadRequests needs;
   private final LongPredicate isChunkNonce;
 
-  private final Map<Cell, Slot> slots = new HashMap<>();
+  private final Map<Cell, NameHolders> slots = new HashMap<>();
 
   private final FieldVersions versions;
   private final OverlayIndex overlay = new OverlayIndex(this);
@@ -115,11 +116,12 @@ final class WorkingTree implements TreeFacts {
     return overlay;
   }
 
-  /**
-   * Sets the overlay's holder of {@code slot}, or removes it for null. Returns the previous one.
-   */
-  @Nullable Slot replaceSlot(Cell slot, @Nullable Slot holder) {
-    return holder == null ? slots.remove(slot) : slots.put(slot, holder);
+  /** Sets the overlay's holder of {@code slot}, and returns the action that undoes that. */
+  Runnable replaceSlot(Cell slot, Slot holder) {
+    Cell key = NameHolders.createKey(slot.node(), slot.name());
+    NameHolders previous = slots.getOrDefault(key, NameHolders.NONE);
+    slots.put(key, previous.withHolder(slot.name(), holder));
+    return () -> slots.put(key, previous);
   }
 
   void replaceHistory(NodeState state, @Nullable NodeHistory history) {
@@ -339,18 +341,31 @@ final class WorkingTree implements TreeFacts {
   }
 
   private @Nullable Slot findLockedEdge(Cell slot, boolean isTaking) {
-    Slot holder = slots.get(slot);
+    Cell key = NameHolders.createKey(slot.node(), slot.name());
+    Slot holder = slots.getOrDefault(key, NameHolders.NONE).findHolder(slot.name());
     if (!isNew(slot.node())) {
       // The attempt that creates the parent locks none of its slots, and can be visible on the
       // child's shard first. A slot counts only once its parent exists.
       getHeader(slot.node());
-      needs.addLock(LockKey.ofSlot(slot), isTaking ? Lock.EXCLUSIVE : Lock.READ);
-      holder =
-          holder != null
-              ? holder
-              : require(facts.slots, slot, () -> needs.addQuery(new Query.Slot(slot)));
+      needs.addLock(LockKey.ofSlot(key), isTaking ? Lock.EXCLUSIVE : Lock.READ);
+      holder = holder != null ? holder : getStoredHolders(key).findHolder(slot.name());
     }
     return holder;
+  }
+
+  private NameHolders getStoredHolders(Cell key) {
+    return require(facts.slots, key, () -> needs.addQuery(new Query.Slot(key)));
+  }
+
+  @Override
+  public Collection<String> listSpellings(NodeId parent, String name) {
+    Cell key = NameHolders.createKey(parent, name);
+    Set<String> spellings = new TreeSet<>();
+    slots.getOrDefault(key, NameHolders.NONE).collectSpellings(spellings);
+    if (!isNew(parent)) {
+      getStoredHolders(key).collectSpellings(spellings);
+    }
+    return spellings;
   }
 
   @Override

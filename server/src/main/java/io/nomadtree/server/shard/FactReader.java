@@ -2,6 +2,7 @@ package io.nomadtree.server.shard;
 
 import com.google.protobuf.ByteString;
 import io.nomadtree.core.NodeId;
+import io.nomadtree.core.NodeNames;
 import io.nomadtree.core.codec.WireWriter;
 import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.server.proto.ChangedNode;
@@ -226,12 +227,19 @@ final class FactReader {
     return serialized;
   }
 
+  /** Writes the last holder of each spelling of {@code name}, and then an absent node. */
   private void readSlot(NodeId parent, String name) {
-    Edge holder = reader.getEdges().findLastHolder(parent, name);
-    answers.writeOptionalNode(holder == null ? null : holder.child());
-    if (holder != null) {
-      answers.writeBoolean(holder.isPresent());
+    EdgeReader edges = reader.getEdges();
+    for (String spelling :
+        NodeNames.canHaveOtherSpellings(name) ? edges.listSpellings(parent, name) : List.of(name)) {
+      Edge holder = edges.findLastHolder(parent, spelling);
+      if (holder != null) {
+        answers.writeOptionalNode(holder.child());
+        answers.writeBoolean(holder.isPresent());
+        answers.writeText(spelling.equals(name) ? "" : spelling);
+      }
     }
+    answers.writeOptionalNode(null);
   }
 
   private void readSubtree(SinceQuery query) {

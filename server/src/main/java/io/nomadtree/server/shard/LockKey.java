@@ -1,6 +1,7 @@
 package io.nomadtree.server.shard;
 
 import io.nomadtree.core.NodeId;
+import io.nomadtree.core.NodeNames;
 import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.server.proto.LockTarget;
 import io.nomadtree.server.tree.Cell;
@@ -22,8 +23,9 @@ public record LockKey(LockTarget target, NodeId node, String name) {
     return new LockKey(LockTarget.FIELD, field.node(), field.name());
   }
 
+  /** All spellings of a name have one key. */
   public static LockKey ofSlot(Cell slot) {
-    return new LockKey(LockTarget.SLOT, slot.node(), slot.name());
+    return new LockKey(LockTarget.SLOT, slot.node(), NodeNames.toNfc(slot.name()));
   }
 
   /** The block of IDs that an inserted node is stored in. */

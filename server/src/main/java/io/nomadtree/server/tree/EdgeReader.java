@@ -1,18 +1,22 @@
 package io.nomadtree.server.tree;
 
 import io.nomadtree.core.NodeId;
+import io.nomadtree.core.NodeNames;
 import io.nomadtree.server.storage.KeyBuilder;
 import io.nomadtree.server.storage.RangeCursor;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -106,6 +110,38 @@ public final class EdgeReader {
                 .thenComparingLong(Edge::timestamp)
                 .thenComparingInt(Edge::operationIndex))
         .orElse(null);
+  }
+
+  /** Returns the names with the NFC form of {@code name} that children have or have had. */
+  public Collection<String> listSpellings(NodeId parent, String name) {
+    String normalized = NodeNames.toNfc(name);
+    Set<String> spellings = new TreeSet<>();
+    Block block = reader.getBlockForHeaders(parent);
+    for (NodeId child : block.getInsertedChildren(parent)) {
+      spellings.add(block.getHistory(child).headers().getFirst().name());
+    }
+    byte[] prefix = TreeKeys.createEdgePrefix(parent).build();
+    RangeCursor cursor =
+        reader.openIndex(parent.placementKey(), Fingerprints.ofName(new Cell(parent, name)));
+    // Each seek skips all names that share a prefix which no spelling has.
+    for (cursor.seek(prefix); cursor.isWithin(prefix); ) {
+      String stored = TreeKeys.getCell(cursor.getKey()).name();
+      int length = 0;
+      while (length < stored.length()
+          && NodeNames.isPrefixOfSpelling(stored.substring(0, length), name)) {
+        length = stored.offsetByCodePoints(length, 1);
+      }
+      spellings.add(stored);
+      String skipped = stored.substring(0, length);
+      byte successor = NodeNames.isPrefixOfSpelling(skipped, name) ? 1 : (byte) 0xFF;
+      cursor.seek(
+          new KeyBuilder(prefix)
+              .addBytes(skipped.getBytes(StandardCharsets.UTF_8))
+              .addBytes(new byte[] {successor})
+              .build());
+    }
+    spellings.removeIf(spelling -> !NodeNames.toNfc(spelling).equals(normalized));
+    return spellings;
   }
 
   private List<Edge> list(

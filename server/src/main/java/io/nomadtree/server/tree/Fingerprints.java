@@ -3,6 +3,7 @@ package io.nomadtree.server.tree;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.nomadtree.core.NodeId;
+import io.nomadtree.core.NodeNames;
 import java.nio.ByteBuffer;
 import java.nio.IntBuffer;
 import java.util.function.IntConsumer;
@@ -50,11 +51,17 @@ final class Fingerprints {
     return computeHash(EDGES, node.group(), TreeKeys.getBlockIndex(node.ordinal()), 0);
   }
 
-  /** Stands for an edge write with the name. An edge within a block is not written. */
+  /**
+   * Stands for an edge write with any spelling of the name. An edge within a block is not written.
+   */
   static int ofName(Cell slot) {
     return slot.name().isEmpty()
         ? ofEdges(slot.node())
-        : computeHash(NAME, slot.node().group(), slot.node().ordinal(), slot.name().hashCode());
+        : computeHash(
+            NAME,
+            slot.node().group(),
+            slot.node().ordinal(),
+            NodeNames.toNfc(slot.name()).hashCode());
   }
 
   private static int computeHash(int kind, long group, int ordinal, int nameHash) {

@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** The guards and effects of delete, merge and mergeWithChildren. */
@@ -208,6 +209,7 @@ final class EndingGuards {
     discards.checkPlan(
         plan, BatchingTree.compute(tree, live -> DiscardedFacts.ofPlan(live, plan)), observed);
 
+    requireFreeNames(plan, node);
     // The duplicate gives up its name first, because one of its children can take it.
     for (MergePlan.Pair pair : plan.pairs()) {
       effects.replaceHeader(
@@ -226,6 +228,25 @@ final class EndingGuards {
     }
     expansions.add(new Expansion(writer, node, plan.pairs()));
     hasMergedChildren = true;
+  }
+
+  /** A child without a namesake can still meet another spelling of its name at a survivor. */
+  private void requireFreeNames(MergePlan plan, NodeId duplicate) {
+    Set<NodeId> survivors = new HashSet<>();
+    Map<NodeId, NodeId> parentsByChild = new TreeMap<>();
+    for (MergePlan.Pair pair : plan.pairs()) {
+      if (pair.isCopy()) {
+        parentsByChild.put(pair.source(), pair.destinationParent());
+      } else {
+        survivors.add(pair.destination());
+      }
+    }
+    plan.moves().forEach(move -> parentsByChild.put(move.child(), move.parent()));
+    parentsByChild.values().retainAll(survivors);
+    parentsByChild.forEach(
+        (child, parent) ->
+            positions.requireFreeOtherSpellings(
+                parent, tree.getHeader(child).name(), child, duplicate));
   }
 
   /** A later delete finds a copied reference only through the ancestors of its target. */

@@ -215,24 +215,42 @@ record PositionGuards(
 
   /** Throws if a child of {@code parent} has {@code name}, which {@code claimant} is to take. */
   private void requireFreeName(NodeId parent, String name, NodeId claimant) {
-    for (String spelling : NodeNames.listConflictingNames(name)) {
-      TreeFacts.Slot slot = tree.getSlot(parent, spelling, /* isTaking= */ spelling.equals(name));
-      if (slot.isPresent() && !claimant.equals(slot.child())) {
-        NodeId holder = Objects.requireNonNull(slot.child());
-        // This waits for a holder that its shard has yet to create.
-        tree.getHeader(holder);
-        List<Fact> facts = new ArrayList<>(Fact.listPosition(holder));
-        facts.add(Fact.ofParent(claimant));
-        facts.add(Fact.ofName(claimant));
-        throw new FailedGuard(
-            GuardFailure.NAME_TAKEN,
-            "name \""
-                + name
-                + "\" is taken under node "
-                + parent
-                + NodeNames.describeOtherForm(name, spelling),
-            facts);
+    if (!name.isEmpty()) {
+      requireFreeSpelling(parent, name, name, claimant, claimant);
+      requireFreeOtherSpellings(parent, name, claimant, claimant);
+    }
+  }
+
+  /** Throws if a child other than {@code allowedHolder} has another spelling of {@code name}. */
+  void requireFreeOtherSpellings(
+      NodeId parent, String name, NodeId claimant, NodeId allowedHolder) {
+    if (NodeNames.canHaveOtherSpellings(name)) {
+      for (String spelling : tree.listSpellings(parent, name)) {
+        if (!spelling.equals(name)) {
+          requireFreeSpelling(parent, name, spelling, claimant, allowedHolder);
+        }
       }
+    }
+  }
+
+  private void requireFreeSpelling(
+      NodeId parent, String name, String spelling, NodeId claimant, NodeId allowedHolder) {
+    TreeFacts.Slot slot = tree.getSlot(parent, spelling, /* isTaking= */ true);
+    if (slot.isPresent() && !allowedHolder.equals(slot.child())) {
+      NodeId holder = Objects.requireNonNull(slot.child());
+      // This waits for a holder that its shard has yet to create.
+      tree.getHeader(holder);
+      List<Fact> facts = new ArrayList<>(Fact.listPosition(holder));
+      facts.add(Fact.ofParent(claimant));
+      facts.add(Fact.ofName(claimant));
+      throw new FailedGuard(
+          GuardFailure.NAME_TAKEN,
+          "name \""
+              + name
+              + "\" is taken under node "
+              + parent
+              + NodeNames.describeOtherForm(name, spelling),
+          facts);
     }
   }
 

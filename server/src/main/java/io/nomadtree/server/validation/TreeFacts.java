@@ -85,6 +85,12 @@ public interface TreeFacts extends Ancestry {
   Slot getSlot(NodeId parent, String name, boolean isTaking);
 
   /**
+   * Returns, in ascending order, at least the children's names that have the NFC form of {@code
+   * name}. Call {@link #getSlot} before, whose lock covers all of them.
+   */
+  Collection<String> listSpellings(NodeId parent, String name);
+
+  /**
    * Returns the result of {@code reader}, which reads facts that no guard needs. Returns null if
    * they are too large or their shard is blocked, so that they never cost a transaction its commit.
    */

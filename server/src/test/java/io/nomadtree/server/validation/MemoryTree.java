@@ -1,6 +1,7 @@
 package io.nomadtree.server.validation;
 
 import io.nomadtree.core.NodeId;
+import io.nomadtree.core.NodeNames;
 import io.nomadtree.core.Values;
 import io.nomadtree.core.codec.DecodedOperation;
 import io.nomadtree.core.codec.InsertedFields;
@@ -75,6 +76,15 @@ final class MemoryTree implements TreeFacts, TreeEffects {
         .findFirst()
         .map(child -> new Slot(child, true))
         .orElse(Slot.UNUSED);
+  }
+
+  @Override
+  public List<String> listSpellings(NodeId parent, String name) {
+    return getChildren(parent, 0).live().stream()
+        .map(child -> getHeader(child).name())
+        .filter(spelling -> NodeNames.toNfc(spelling).equals(NodeNames.toNfc(name)))
+        .sorted()
+        .toList();
   }
 
   @Override

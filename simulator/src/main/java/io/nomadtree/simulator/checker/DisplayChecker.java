@@ -114,8 +114,8 @@ final class DisplayChecker {
         && !(guard.kind() == GuardFailure.UNSEEN_CHANGE && isBehindExpansion)
         && guard.kind() != GuardFailure.NODE_REDIRECTED // No view shows a redirect.
         && !guard.isLeftToCommit()
- && isCheckedOnDevice(chain)) {
- report(
+        && isCheckedOnDevice(chain)) {
+      report(
           chain,
           Promise.JUSTIFIED_REFUSAL,
           "it is invalid for " + guard + ", but the device checked that guard on the whole tree");

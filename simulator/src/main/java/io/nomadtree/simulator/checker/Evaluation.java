@@ -1,6 +1,5 @@
 package io.nomadtree.simulator.checker;
 
-import java.util.TreeMap;
 import com.google.protobuf.ByteString;
 import io.nomadtree.protocol.Delete;
 import io.nomadtree.protocol.Ensure;
@@ -27,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -564,8 +564,9 @@ final class Evaluation {
     }
   }
 
-  private FailedGuard createNameFailure(ModelNode holder, @Nullable ByteString claimantId, boolean isLeftToCommit) {
- List<Fact> facts = new ArrayList<>(Fact.listPosition(holder.getId()));
+  private FailedGuard createNameFailure(
+      ModelNode holder, @Nullable ByteString claimantId, boolean isLeftToCommit) {
+    List<Fact> facts = new ArrayList<>(Fact.listPosition(holder.getId()));
     ByteString claimant =
         claimantId == null
             ? Outcome.createPlain(chain.getTransaction(), chain.getIndex()).nodeId()

@@ -1,20 +1,20 @@
 package io.nomadtree.simulator.checker;
 
-import java.util.HashSet;
-import java.util.Set;
-import java.text.Normalizer;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.nomadtree.protocol.Field;
 import io.nomadtree.protocol.Insert;
 import io.nomadtree.protocol.Node;
 import io.nomadtree.protocol.Value;
+import java.text.Normalizer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
