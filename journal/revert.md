@@ -23,4 +23,13 @@ goes ahead only if they explain the whole change since. That reads each later ve
 An inserted node's ID derives from its transaction, and a tombstone is final. So undoing a delete makes a copy. Reviving the ID would need a new operation in the protocol,
 in both SDKs and in the checker, and was not tried.
 
+An erasure of such a copy first left the original's history. Both need a link that outlives pruning, and that no device can forge, since an erasure follows it.
+
+| Link | Outcome |
+|---|---|
+| A field of the insert | Pruning drops the operations, and the original's name stays for ever |
+| A mark in both partitions, as for a merge | It changes the evaluator, and needs a lock on the deleted node |
+| Keys that are logged before the revert | A second plan can give the same ID to another original, and backups and splits would each need code |
+| **Pairs of IDs in the revert's metadata** | 40 bytes for each copy. A revert's home key is an HMAC of its nonce, so an erasure reads only the creators that are reverts. From an original it derives the revert of the ending |
+
 `RandomRevertTest` reverts random transactions, and compares the tree with the earlier one. Its seeds 0 to 59 passed at the first run.

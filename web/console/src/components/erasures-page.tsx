@@ -196,7 +196,7 @@ function Report({ id }: { id: string }) {
               <th>Not covered</th>
               <td>
                 Backups in directories, standby clusters, exports, and copies by feed consumers.
-                <Nodes title="Moved or merged out" ids={movedNodes} />
+                <Nodes title="Moved, merged or copied out" ids={movedNodes} />
                 <Nodes title="The names of ensured nodes" ids={ensuredNames} />
                 {merges.length > 0 && <p>The duplicates of these merges:</p>}
                 <Transactions ids={merges} />

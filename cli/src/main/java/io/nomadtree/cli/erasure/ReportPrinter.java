@@ -27,7 +27,8 @@ record ReportPrinter(PrintWriter output, boolean isJson) {
       report.get("pending").forEach(this::printPending);
     }
     JsonNode exclusions = report.get("notCovered");
-    printList("Not covered, because they were moved or merged out", exclusions.get("movedNodes"));
+    printList(
+        "Not covered, because they were moved, merged or copied out", exclusions.get("movedNodes"));
     printList("Not covered: the names of the ensured nodes", exclusions.get("ensuredNames"));
     printList("Not covered: the duplicates of the merges", exclusions.get("merges"));
     exclusions

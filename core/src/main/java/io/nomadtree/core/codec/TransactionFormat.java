@@ -57,7 +57,9 @@ public final class TransactionFormat {
 
   /** Returns null if it passes. It does not read the operations of {@code envelope}. */
   static @Nullable FormatDefect checkEnvelope(Transaction envelope, Contents contents) {
-    int metadataBytes = envelope.getMetadata().getSerializedSize();
+    // The copies of a revert count only toward the transaction's size.
+    int metadataBytes =
+        envelope.getMetadata().getSerializedSize() - envelope.getMetadata().getNodeCopies().size();
     boolean isRetry = envelope.hasFirstAttempt();
     int maxOperationCount =
         isRetry ? Limits.MAX_OPERATIONS_PER_RETRY : Limits.MAX_OPERATIONS_PER_TRANSACTION;

@@ -57,6 +57,56 @@ class ErasureApiTest extends OfficeTestBase {
   }
 
   @Test
+  void erasesTheOriginalsOfARevertsCopy() throws Exception {
+    String original = admin.getId("~/west/acme");
+    String firstCopy = deleteAndRevert("~/west", "~/west/acme");
+    deleteAndRevert("~/west/acme", "~/west/acme");
+
+    JsonNode report =
+        admin.post(CREATE, "{'node':'~/west/acme','fields':['phone'],'reason':'T-1'}");
+    waitUntil(
+        () ->
+            !admin
+                .get("/v1/erasures/report?id=%s", report.get("id").textValue())
+                .get("pending")
+                .toString()
+                .contains("history"));
+
+    assertThat(
+            admin.summarize(
+                admin.get("/v1/nodes?node=%s&at=%s", original, start).get("nodes"),
+                "/fields",
+                "/erasedFields"))
+        .containsExactly("{'stock':10} ['phone']");
+    assertThat(admin.get("/v1/history?node=%s", firstCopy).get("erasedFields")).hasSize(1);
+  }
+
+  @Test
+  void reportsTheCopyOfAnErasedOriginal() {
+    String original = admin.getId("~/west/acme");
+    // Their IDs exceed the limit of an application's metadata.
+    for (int index = 0; index < 30; index++) {
+      admin.commit("{'op':'insert','parent':'~/west'}");
+    }
+    String copy = deleteAndRevert("~/west", "~/west/acme");
+
+    JsonNode plan = admin.post(CREATE, "{'node':'%s','reason':'T-1','dryRun':true}", original);
+
+    assertThat(plan.at("/notCovered/movedNodes"))
+        .extracting(JsonNode::textValue)
+        .containsExactly(copy);
+  }
+
+  /** Returns the ID that {@code path} has afterwards. */
+  private String deleteAndRevert(String deletedPath, String path) {
+    JsonNode verdict = admin.commit("{'op':'delete','node':'%s'}".formatted(deletedPath));
+    JsonNode reply =
+        admin.post("/v1/revert", "{'transaction':'%s'}", verdict.get("transaction").textValue());
+    assertThat(reply.at("/results/0/outcome").textValue()).isEqualTo("reverted");
+    return admin.getId(path);
+  }
+
+  @Test
   void dryRunChangesNothing() {
     JsonNode plan = admin.post(CREATE, "{'node':'~/west','reason':'T-1','dryRun':true}");
 

@@ -26,13 +26,15 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * Finds the nodes of an erasure at one timestamp: the named node, the duplicates that were merged
- * into a member, and for a whole subtree each node whose last parent is a member. For one use.
+ * into a member, the originals that a revert has copied to one, and for a whole subtree each node
+ * whose last parent is a member. For one use.
  */
 final class MemberCollector {
   static final int MAX_NODE_COUNT = 200_000;
   private static final int MAX_EXCLUSION_COUNT = 100;
 
   private final ErasureCalls calls;
+  private final CopyFinder copyFinder;
   private final StoredErasure.Builder erasure;
   private final NodeInspection query;
   private final Map<NodeId, InspectedNode> members = new TreeMap<>();
@@ -47,8 +49,14 @@ final class MemberCollector {
 
   private final Set<TransactionId> unknownMerges = new LinkedHashSet<>();
 
-  private MemberCollector(ErasureCalls calls, StoredErasure request, long timestamp) {
+  private final Set<TransactionId> knownCreators = new HashSet<>();
+  private final Set<TransactionId> knownEndings = new HashSet<>();
+  private final Set<CopyFinder.Copy> copies = new LinkedHashSet<>();
+
+  private MemberCollector(
+      ErasureCalls calls, CopyFinder copyFinder, StoredErasure request, long timestamp) {
     this.calls = calls;
+    this.copyFinder = copyFinder;
     erasure = request.toBuilder().setTimestamp(timestamp);
     query =
         NodeInspection.newBuilder()
@@ -59,8 +67,8 @@ final class MemberCollector {
 
   /** Yields {@code request} with its nodes, partitions and exclusions. */
   static CompletableFuture<ErasureDocument> collectMembers(
-      ErasureCalls calls, StoredErasure request, long timestamp) {
-    MemberCollector collector = new MemberCollector(calls, request, timestamp);
+      ErasureCalls calls, CopyFinder copyFinder, StoredErasure request, long timestamp) {
+    MemberCollector collector = new MemberCollector(calls, copyFinder, request, timestamp);
     NodeId node = NodeId.of(request.getNode());
     collector.roots.add(node);
     Set<NodeId> pending = new TreeSet<>(Set.of(node));
@@ -88,7 +96,8 @@ final class MemberCollector {
               pending.clear();
               List<CommittedOperation> merges = new ArrayList<>();
               inspected.forEach((node, result) -> addNode(node, result, pending, merges));
-              return followMerges(merges, pending);
+              return followMerges(merges, pending)
+                  .thenCompose(_ -> followCopies(inspected, pending));
             })
         .thenApply(_ -> !pending.isEmpty());
   }
@@ -137,6 +146,28 @@ final class MemberCollector {
             });
   }
 
+  private CompletableFuture<?> followCopies(
+      Map<NodeId, InspectedNode> inspected, Set<NodeId> pending) {
+    Set<TransactionId> creators = new LinkedHashSet<>();
+    Set<TransactionId> endings = new LinkedHashSet<>();
+    inspected.forEach(
+        (node, result) -> {
+          if (members.containsKey(node)) {
+            result.getCreatorsList().stream().filter(knownCreators::add).forEach(creators::add);
+            result.getEndingsList().stream().filter(knownEndings::add).forEach(endings::add);
+          }
+        });
+    return copyFinder
+        .findCopies(creators, endings)
+        .thenAccept(
+            found -> {
+              copies.addAll(found);
+              copies.stream()
+                  .filter(each -> members.containsKey(each.copy()))
+                  .forEach(each -> addDuplicate(each.original(), pending));
+            });
+  }
+
   private void addDuplicate(NodeId duplicate, Set<NodeId> pending) {
     if (roots.add(duplicate) && !members.containsKey(duplicate)) {
       pending.add(duplicate);
@@ -151,6 +182,9 @@ final class MemberCollector {
     Set<Long> parentKeys = new TreeSet<>();
     Set<NodeId> moved = new TreeSet<>();
     movedByParent.values().forEach(children -> moved.addAll(children.keySet()));
+    copies.stream()
+        .filter(each -> members.containsKey(each.original()))
+        .forEach(each -> moved.add(each.copy()));
     moved.removeAll(members.keySet());
     ErasureExclusions.Builder exclusions = erasure.getExclusionsBuilder();
     members.forEach(

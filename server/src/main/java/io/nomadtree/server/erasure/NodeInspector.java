@@ -1,7 +1,9 @@
 package io.nomadtree.server.erasure;
 
 import io.nomadtree.core.NodeId;
+import io.nomadtree.core.TransactionIds;
 import io.nomadtree.protocol.OperationKind;
+import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.server.proto.InspectedNode;
 import io.nomadtree.server.proto.NodeInspection;
 import io.nomadtree.server.proto.ReferenceWrite;
@@ -59,6 +61,15 @@ record NodeInspector(Leadership leadership, ReadGate gate) {
         .map(each -> each.parent().placementKey())
         .distinct()
         .forEach(result::addParentKeys);
+    for (Header creation : history.headers()) {
+      if (creation.isCreation()) {
+        result.addCreators(getTransactionId(creation));
+        Header end = reader.findEndOfInterval(node, creation);
+        if (end != null) {
+          result.addEndings(getTransactionId(end));
+        }
+      }
+    }
     if (request.getListsFields() && result.getIsLive()) {
       reader
           .getNodes()
@@ -84,5 +95,9 @@ record NodeInspector(Leadership leadership, ReadGate gate) {
       }
     }
     return result.build();
+  }
+
+  private static TransactionId getTransactionId(Header header) {
+    return TransactionIds.create(header.writer().homeKey(), header.writer().nonce());
   }
 }

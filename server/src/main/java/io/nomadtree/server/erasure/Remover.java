@@ -36,12 +36,15 @@ public record Remover(ErasureCalls calls, ClusterClock clock, LongSupplier rando
    * Removes the values of {@code request}, which has no timestamp and no nodes yet, and yields it
    * with those. A dry run judges the transaction and stores nothing.
    */
-  public CompletableFuture<ErasureDocument> removeValues(StoredErasure request, boolean isDryRun) {
+  public CompletableFuture<ErasureDocument> removeValues(
+      StoredErasure request, CopyFinder copyFinder, boolean isDryRun) {
     return clock
         .probeAll()
-        .thenCompose(timestamp -> MemberCollector.collectMembers(calls, request, timestamp))
+        .thenCompose(
+            timestamp -> MemberCollector.collectMembers(calls, copyFinder, request, timestamp))
         .thenCompose(planned -> commitRemoval(planned, request.getFieldsCount() == 0, isDryRun, 1))
-        .thenCompose(timestamp -> MemberCollector.collectMembers(calls, request, timestamp));
+        .thenCompose(
+            timestamp -> MemberCollector.collectMembers(calls, copyFinder, request, timestamp));
   }
 
   /** Removes what was written since, and yields a timestamp at which no field has a value. */

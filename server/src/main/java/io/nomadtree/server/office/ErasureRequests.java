@@ -63,7 +63,8 @@ final class ErasureRequests {
         new Remover(createCalls(cluster), cluster.reads().clock(), new SecureRandom()::nextLong);
     ErasureDocument document =
         ClusterAccess.await(
-            remover.removeValues(erasure.setNode(node.toBytes()).build(), isDryRun));
+            remover.removeValues(
+                erasure.setNode(node.toBytes()).build(), new RevertIds(cluster, keys), isDryRun));
     if (isDryRun) {
       return ErasureFormatter.formatPlan(
           document.getErasure(), listFieldsWithValues(cluster, document.getErasure()));

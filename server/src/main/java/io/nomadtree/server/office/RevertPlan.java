@@ -68,7 +68,8 @@ final class RevertPlan {
     this.report = report;
   }
 
-  void appendOperations() {
+  /** Returns the node that it creates for each ended one. */
+  Map<NodeId, NodeId> appendOperations() {
     change.expectNodes(tree.getSnapshot());
     List<Cell> additions = new ArrayList<>();
     change.isAdditionByCell.forEach(
@@ -94,6 +95,7 @@ final class RevertPlan {
                   : revertAddition(cell));
     }
     runSteps();
+    return copiesByNode;
   }
 
   private void planField(Cell cell, boolean isAddition, List<Cell> additions) {

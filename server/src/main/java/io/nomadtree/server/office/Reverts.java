@@ -2,6 +2,7 @@ package io.nomadtree.server.office;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.nomadtree.core.NodeId;
 import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.core.Resolutions;
 import io.nomadtree.core.TransactionIds;
@@ -13,7 +14,6 @@ import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.protocol.TransactionRecord;
 import io.nomadtree.protocol.Verdict;
 import io.nomadtree.protocol.VerdictStatus;
-import io.nomadtree.server.auth.Principal;
 import io.nomadtree.server.json.Arguments;
 import io.nomadtree.server.json.Json;
 import io.nomadtree.server.json.TransactionJson;
@@ -48,7 +48,7 @@ final class Reverts {
   private static final int MAX_ATTEMPT_COUNT = 5;
 
   private final ClusterAccess cluster;
-  private final IdempotencyKeys keys;
+  private final RevertIds ids;
   private final boolean isDryRun;
   private final boolean isPeriod;
   private final long unrewrittenThrough;
@@ -63,7 +63,7 @@ final class Reverts {
 
   private Reverts(ClusterAccess cluster, Arguments request, IdempotencyKeys keys) {
     this.cluster = cluster;
-    this.keys = keys;
+    ids = new RevertIds(cluster, keys);
     isDryRun = request.getFlag("dryRun");
     unrewrittenThrough = ErasureRequests.findUnrewrittenThrough(cluster);
     isPeriod = !request.hasValue("transaction");
@@ -140,11 +140,7 @@ final class Reverts {
   }
 
   private ObjectNode revertCommit(TransactionRecord record) {
-    // All administrators derive the same ID, also for a commit that was resent after a restore.
-    String firstAttempt =
-        TransactionIds.format(Resolutions.getOldestAttempt(record.getTransaction()));
-    TransactionId id =
-        keys.deriveId(cluster.withPrincipal(Principal.createAdministrator("")), firstAttempt);
+    TransactionId id = ids.deriveRevertId(Resolutions.getOldestAttempt(record.getTransaction()));
     ObjectNode result =
         Json.createObject()
             .put("transaction", TransactionIds.format(record.getTransaction().getId()))
@@ -192,7 +188,8 @@ final class Reverts {
               : new DraftTree(new SnapshotTree(cluster, cluster.getLatestTimestamp()));
       ServerDraft draft = new ServerDraft(cluster, id, tree);
       RevertReport report = new RevertReport();
-      new RevertPlan(change, draft, tree, draftAdditions, report).appendOperations();
+      Map<NodeId, NodeId> copiesByOriginal =
+          new RevertPlan(change, draft, tree, draftAdditions, report).appendOperations();
       report.addLists(result);
       operationCount += report.getOperationCount();
       byteCount += report.getListedBytes();
@@ -207,6 +204,7 @@ final class Reverts {
       Metadata.Builder metadata =
           Metadata.newBuilder()
               .setLabel(LABEL)
+              .setNodeCopies(RevertIds.encodeCopies(copiesByOriginal))
               .setBusinessKey(result.get("transaction").textValue());
       Verdict verdict =
           cluster

@@ -15,6 +15,7 @@ import io.nomadtree.server.proto.StoredErasure;
 import io.nomadtree.server.simulation.Simulation;
 import io.nomadtree.server.sync.NodeCore;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 
 /** Requests erasures as the back office does, and searches the simulated disks for what remains. */
@@ -40,7 +41,11 @@ record ErasureOperator(Simulation simulation, SimulatedCluster cluster) {
                         createCalls(core),
                         core.getReadServices().clock(),
                         simulation.getRandom()::nextLong)
-                    .removeValues(request, /* isDryRun= */ false));
+                    .removeValues(
+                        request,
+                        // The simulation has no reverts.
+                        (_, _) -> CompletableFuture.completedFuture(List.of()),
+                        /* isDryRun= */ false));
     return callRoot(ErasureRequest.newBuilder().setRegister(document)).getReport().getErasure();
   }
 
