@@ -100,7 +100,7 @@ final class DeviceLoader {
                 .setContent(content.toByteString())
                 .build());
     entry.addSend(new TransactionEntry.Sender(device, recentGrants.getLast()), Long.MIN_VALUE);
-    entry.addUpload(new TransactionEntry.Upload(content.getEpoch(), false, null, List.of()));
+    entry.addUpload(new TransactionEntry.Upload(content.getEpoch(), false, null, null, List.of()));
     entry.setVerdict(removal.getVerdict(), Long.MAX_VALUE - 1);
   }
 
@@ -120,6 +120,7 @@ final class DeviceLoader {
                 requestEpoch,
                 upload.getFailedNoncesList().contains(nonce),
                 upload.getClaimsMap().get(nonce),
+                upload.getReceiptsMap().get(nonce),
                 upload.getEpochOriginsList());
         entry.addUpload(presented);
         checkResend(entry, presented);

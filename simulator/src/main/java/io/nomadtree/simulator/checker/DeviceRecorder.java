@@ -85,6 +85,7 @@ public final class DeviceRecorder {
             .setEpoch(request.getEpoch())
             .addAllFailedNonces(request.getFailedNoncesList())
             .putAllClaims(request.getClaimsMap())
+            .putAllReceipts(request.getReceiptsMap())
             .addAllEpochOrigins(request.getEpochOriginsList());
     for (Transaction transaction : request.getTransactionsList()) {
       upload.addTransactions(

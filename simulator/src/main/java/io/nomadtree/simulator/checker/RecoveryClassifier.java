@@ -105,8 +105,11 @@ final class RecoveryClassifier {
     }
     if (upload.isListedAsFailed() || (presented == null && cut != Long.MAX_VALUE)) {
       long knownCut = cut == Long.MAX_VALUE ? history.getEpochs().getLastCut(getEpoch(entry)) : cut;
-      long timestamp =
-          Math.max(knownCut, Math.min(transaction.getBase(), findLaterStart(upload))) + 1;
+      long lowest = Math.min(transaction.getBase(), findLaterStart(upload));
+      if (upload.receipt() != null && upload.receipt().getTimestamp() != 0) {
+        lowest = Math.min(lowest, upload.receipt().getTimestamp() - 1);
+      }
+      long timestamp = Math.max(knownCut, lowest) + 1;
       return createOwn(Claim.newBuilder().setTimestamp(timestamp).build(), transaction.getBase());
     }
     return hasLostView ? createOwn(Claim.getDefaultInstance(), transaction.getBase()) : null;

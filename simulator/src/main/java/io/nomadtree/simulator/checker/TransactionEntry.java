@@ -5,6 +5,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import io.nomadtree.protocol.Claim;
 import io.nomadtree.protocol.EpochOrigin;
 import io.nomadtree.protocol.ErrorCode;
+import io.nomadtree.protocol.Receipt;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.protocol.Verdict;
@@ -29,7 +30,11 @@ final class TransactionEntry {
 
   /** How a request presented the transaction. {@code epoch} is 0 if it named none. */
   record Upload(
-      int epoch, boolean isListedAsFailed, @Nullable Claim claim, List<EpochOrigin> origins) {}
+      int epoch,
+      boolean isListedAsFailed,
+      @Nullable Claim claim,
+      @Nullable Receipt receipt,
+      List<EpochOrigin> origins) {}
 
   private final TransactionId id;
   private final List<Sender> senders = new ArrayList<>(1);
@@ -119,7 +124,8 @@ final class TransactionEntry {
   /** Makes it a retry that no device has sent, and whose {@code storedVerdict} none receives. */
   void markAsServerRetry(Verdict storedVerdict) {
     isServerRetry = true;
-    addUpload(new Upload(storedVerdict.getEpoch(), false, Claim.getDefaultInstance(), List.of()));
+    addUpload(
+        new Upload(storedVerdict.getEpoch(), false, Claim.getDefaultInstance(), null, List.of()));
     sendTimeNanos = Long.MIN_VALUE;
     setVerdict(storedVerdict, Long.MAX_VALUE - 1);
   }
