@@ -150,5 +150,8 @@ A `max 20` saw it there and committed at 20. After the second restore its origin
 
 Lowering only the claim is not enough: a later commit that is repeated below an earlier one would lose its origin. Work without an epoch also began its scan at the highest cut below its claim, and now begins at the lowest.
 
+SDK 0.3.0 sends no claims, and lists an epoch only after a whole sync there. We first called its case undetectable, but its receipt has the verdict's timestamp, which now lowers the assumed first commit.
+Counting all unclaimed work from the cut would need no receipt, but a rep's second edit of one field would then wait behind the first. Taking the receipt as a full claim was not tried: it lacks the fallbacks.
+
 Seeds 361 and 375 of `RestoreScenario` had another cause. The server's retry has no device that lists the epochs, so for work of an epoch without a backup it scanned from the lowest cut, and met a stamp that the author had seen.
 A waiting verdict now stores its cut.

@@ -4,6 +4,7 @@ import io.nomadtree.core.Claims;
 import io.nomadtree.core.Placeholders;
 import io.nomadtree.protocol.Claim;
 import io.nomadtree.protocol.EpochOrigin;
+import io.nomadtree.protocol.Receipt;
 import io.nomadtree.protocol.Resolve;
 import io.nomadtree.protocol.Stamp;
 import io.nomadtree.protocol.Transaction;
@@ -75,6 +76,10 @@ record ClaimResolver(UploadContext upload, Chain chain, ResolutionTracker resolu
             ? epochs.getRestoredTimestamp()
             : epochs.getSharedThrough(envelope.getEpoch());
     long base = Math.min(envelope.getBase(), findLaterStart(envelope.getEpoch()));
+    Receipt receipt = upload.request().getReceiptsMap().get(envelope.getId().getNonce());
+    if (receipt != null && receipt.getTimestamp() != 0) {
+      base = Math.min(base, receipt.getTimestamp() - 1);
+    }
     return createOwn(createClaimAbove(Math.max(cut, base)), envelope.getBase());
   }
 

@@ -237,6 +237,7 @@ final class Sync {
             .addAllEpochOrigins(request.getEpochOriginsList())
             .addAllFailedNonces(request.getFailedNoncesList())
             .putAllClaims(request.getClaimsMap())
+            .putAllReceipts(request.getReceiptsMap())
             // The verdict of a superseded retry must not precede the resolution.
             .addAllUnresolvedNonces(request.getUnresolvedNoncesList())
             .setMinimumWatermark(start.minimumWatermark())

@@ -41,6 +41,23 @@ class EpochOrderScriptTest extends ScriptedTestBase {
     assertWaitsFor(sale, minimum);
   }
 
+  /** The rep only uploads in the second epoch, so it lists no origin of that. */
+  @Test
+  void resendWithAReceiptWaitsForWorkThatHadSeenItsSecondCommit() {
+    rep.sendReceipts();
+    share(tx -> tx.set(west, "owner", "office"));
+    TransactionId sale = commit(rep, tx -> tx.add(acme, "stock", -5));
+    restoreAndSyncInOrder(backup, office);
+    upload(rep);
+    sync(clerk);
+    TransactionId minimum = commit(clerk, tx -> tx.max(acme, "stock", 20));
+
+    restoreAndSyncInOrder(backup, clerk, office, rep);
+
+    assertThat(getNumber("/west/acme", "stock")).isEqualTo(20);
+    assertWaitsFor(sale, minimum);
+  }
+
   @Test
   void resendWaitsForWorkThatHadSeenItAndFirstCommittedInTheNextEpoch() {
     TransactionId sale = commit(rep, tx -> tx.add(acme, "stock", -5));

@@ -19,6 +19,7 @@ import io.nomadtree.protocol.Changes;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.Operation;
 import io.nomadtree.protocol.ReadRequest;
+import io.nomadtree.protocol.Receipt;
 import io.nomadtree.protocol.SyncFrame;
 import io.nomadtree.protocol.SyncRequest;
 import io.nomadtree.protocol.Transaction;
@@ -63,7 +64,7 @@ final class SimulatedDevice {
   private SimulatedLink link;
   private boolean isUpToDate;
   private String pinnedUrl;
-  private boolean omitsClaims;
+  private UnaryOperator<SyncRequest> convertRequest = UnaryOperator.identity();
 
   SimulatedDevice(
       Simulation simulation,
@@ -94,9 +95,24 @@ final class SimulatedDevice {
     pinnedUrl = cluster.getUrls().get(nodeId - 1);
   }
 
-  /** Sends all later requests without claims, as the SDKs before 0.4.0 do. */
+  /** Sends all later requests without claims, as the SDKs before 0.3.0 do. */
   void omitClaims() {
-    omitsClaims = true;
+    convertRequest = request -> request.toBuilder().clearClaims().build();
+  }
+
+  /** Sends all later requests with receipts in place of claims, as SDK 0.3.0 does. */
+  void sendReceipts() {
+    convertRequest =
+        request -> {
+          SyncRequest.Builder converted = request.toBuilder().clearClaims();
+          request
+              .getClaimsMap()
+              .forEach(
+                  (nonce, claim) ->
+                      converted.putReceipts(
+                          nonce, Receipt.newBuilder().setTimestamp(claim.getTimestamp()).build()));
+          return converted.build();
+        };
   }
 
   private void openDevice() {
@@ -258,8 +274,8 @@ final class SimulatedDevice {
         new SimulatedLink(
             simulation,
             current,
-            omitsClaims && request.message() instanceof SyncRequest sync
-                ? new SyncSession.Request(request.call(), sync.toBuilder().clearClaims().build())
+            request.message() instanceof SyncRequest sync
+                ? new SyncSession.Request(request.call(), convertRequest.apply(sync))
                 : request,
             monitor,
             dropProbability,
