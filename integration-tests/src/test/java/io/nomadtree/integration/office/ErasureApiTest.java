@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.nomadtree.core.Timestamps;
+import java.util.UUID;
 import org.junit.jupiter.api.Test;
 
 /** The requests of erasures. {@code ErasureFilesTest} follows one to its end. */
@@ -99,7 +100,9 @@ class ErasureApiTest extends OfficeTestBase {
 
   /** Returns the ID that {@code path} has afterwards. */
   private String deleteAndRevert(String deletedPath, String path) {
-    JsonNode verdict = admin.commit("{'op':'delete','node':'%s'}".formatted(deletedPath));
+    JsonNode verdict =
+        admin.transact(
+            UUID.randomUUID().toString(), "{'op':'delete','node':'%s'}".formatted(deletedPath));
     JsonNode reply =
         admin.post("/v1/revert", "{'transaction':'%s'}", verdict.get("transaction").textValue());
     assertThat(reply.at("/results/0/outcome").textValue()).isEqualTo("reverted");
