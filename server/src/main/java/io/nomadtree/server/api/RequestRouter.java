@@ -91,7 +91,7 @@ final class RequestRouter {
   }
 
   /**
-   * Returns whether each replica of this node votes, knows a leader and awaits no restore. A node
+   * Returns whether each replica of this node votes, knows a leader, awaits no restore and has not stopped. A node
    * that warms up or has a hung task is ready only if it leads, so that a serving cluster always
    * has a ready node.
    */
@@ -122,7 +122,8 @@ final class RequestRouter {
             replica ->
                 replica.getLeaderNodeId() != 0
                     && replica.getWaitingFor().isEmpty()
-                    && !replica.getAwaitsRestore());
+                    && !replica.getAwaitsRestore()
+                    && !replica.getHasStopped());
   }
 
   private static void answerProbe(HttpCall call, boolean isSuccess) {

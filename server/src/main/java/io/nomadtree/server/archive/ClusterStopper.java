@@ -8,15 +8,16 @@ import io.nomadtree.server.proto.ShardRequest;
 import io.nomadtree.server.rpc.Futures;
 import io.nomadtree.server.rpc.ShardRouter;
 import io.nomadtree.server.shard.Leadership;
+import io.nomadtree.server.shard.ShardState;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Logs that the archive has shown a conflict, and passes that on to all other shards. Confined to
- * the shard's scheduler, except for {@link #getReason}.
+ * the shard's scheduler, except for {@link #getReason} and {@link #hasStopped}.
  */
-final class ClusterStopper {
+public final class ClusterStopper {
   private static final Logger LOGGER = LoggerFactory.getLogger(ClusterStopper.class);
   private static final long RETRY_DELAY_MILLIS = 1000;
 
@@ -30,10 +31,19 @@ final class ClusterStopper {
     this.leadership = leadership;
     this.router = router;
     this.location = location;
-    ArchiveStop stored = leadership.getState().getArchiveQueue().getState().getStop();
-    if (!stored.getReason().isEmpty() && isApplicable(stored)) {
-      applyStop(stored);
+    if (hasStopped(leadership.getState(), location)) {
+      applyStop(getStoredStop(leadership.getState()));
     }
+  }
+
+  /** Returns whether a replica has applied a stop that holds for the archive {@code location}. */
+  public static boolean hasStopped(ShardState state, String location) {
+    ArchiveStop stored = getStoredStop(state);
+    return !stored.getReason().isEmpty() && isApplicable(stored, location);
+  }
+
+  private static ArchiveStop getStoredStop(ShardState state) {
+    return state.getArchiveQueue().getState().getStop();
   }
 
   /** Returns why the shard serves only backups, or an empty string. */
@@ -43,7 +53,7 @@ final class ClusterStopper {
 
   /** Takes effect at once, and completes when the stop is durable. */
   CompletableFuture<Void> stopCluster(ArchiveStop stop) {
-    if (reason.isEmpty() && isApplicable(stop)) {
+    if (reason.isEmpty() && isApplicable(stop, location)) {
       logged =
           leadership.append(
               ShardEntry.newBuilder().setArchiveUpdate(ArchiveUpdate.newBuilder().setStop(stop)));
@@ -52,7 +62,7 @@ final class ClusterStopper {
     return logged;
   }
 
-  private boolean isApplicable(ArchiveStop stop) {
+  private static boolean isApplicable(ArchiveStop stop, String location) {
     return stop.getLocation().isEmpty() || stop.getLocation().equals(location);
   }
 

@@ -2,6 +2,7 @@ package io.nomadtree.server.sync;
 
 import com.google.protobuf.ByteString;
 import io.nomadtree.protocol.ReplicaStatus;
+import io.nomadtree.server.archive.ClusterStopper;
 import io.nomadtree.server.proto.ShardRequest;
 import io.nomadtree.server.proto.ShardResponse;
 import io.nomadtree.server.rpc.BudgetedCalls;
@@ -88,6 +89,7 @@ final class ShardReplica extends GroupReplica {
     if (current != null) {
       status
           .setPreparedAttemptCount(current.getPreparedAttemptCount())
+          .setHasStopped(ClusterStopper.hasStopped(current, shared.archive().location()))
           .setHorizon(current.getCounters().getHorizon())
           .setLastBackup(current.getEpochs().getState().getLastBackup());
     }

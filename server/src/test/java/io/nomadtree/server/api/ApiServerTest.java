@@ -216,6 +216,14 @@ class ApiServerTest {
   }
 
   @Test
+  void isNotReadyOnceTheClusterHasStopped() throws Exception {
+    ReplicaStatus.Builder replica = ReplicaStatus.newBuilder().setLeaderNodeId(2);
+    api.service.status =
+        StatusResponse.newBuilder().addReplicas(replica.setHasStopped(true)).build();
+    assertThat(getProbeStatus("/ready")).isEqualTo(503);
+  }
+
+  @Test
   void answersProbesWithoutToken() throws Exception {
     ReplicaStatus.Builder replica = ReplicaStatus.newBuilder().setLeaderNodeId(2);
     api.service.status = StatusResponse.newBuilder().addReplicas(replica).build();
