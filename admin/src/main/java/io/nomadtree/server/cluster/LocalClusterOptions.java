@@ -32,7 +32,8 @@ public record LocalClusterOptions(
    * How node processes are started. It is stored in the directory, for later restarts.
    *
    * @param jvmOptions follow the default ones, and so override them
-   * @param cpuList the cores of all nodes in the notation of taskset, or empty for all cores
+   * @param cpuList the cores of all nodes in the notation of taskset, or empty for all cores. The
+   *     nodes take turns through several lists that are separated by slashes
    * @param detached if false, the nodes stop when the process that started them ends, in any way
    */
   public record Launch(List<String> jvmOptions, String cpuList, boolean detached) {}

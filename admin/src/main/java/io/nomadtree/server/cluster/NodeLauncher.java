@@ -65,9 +65,9 @@ record NodeLauncher(ClusterDirectory directory, Launch launch, Map<String, Strin
             .directory(nodeDirectory.toFile())
             .redirectErrorStream(true)
             .redirectOutput(ProcessBuilder.Redirect.appendTo(outputFile));
-    builder.environment().putAll(environment);
     // Java reports only the first 4 KB of a command line, and NodeProcess needs its end.
     builder.environment().put("CLASSPATH", getAbsoluteClassPath());
+    builder.environment().putAll(environment);
     // Otherwise each killed node leaves a copy of RocksDB's library in the temporary directory.
     builder.environment().put("ROCKSDB_SHAREDLIB_DIR", nodeDirectory.toString());
     // glibc's default of eight arenas for each core multiplies the resident native memory.
@@ -82,7 +82,8 @@ record NodeLauncher(ClusterDirectory directory, Launch launch, Map<String, Strin
       command.add(Files.isExecutable(Path.of("/usr/bin/setsid")) ? "/usr/bin/setsid" : "nohup");
     }
     if (!launch.cpuList().isEmpty()) {
-      command.addAll(List.of("taskset", "--cpu-list", launch.cpuList()));
+      String[] cpuLists = launch.cpuList().split("/", -1);
+      command.addAll(List.of("taskset", "--cpu-list", cpuLists[(nodeId - 1) % cpuLists.length]));
     }
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(readJvmOptions("jvm.options"));

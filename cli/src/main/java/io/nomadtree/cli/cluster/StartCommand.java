@@ -64,7 +64,7 @@ final class StartCommand implements Callable<Integer> {
   @Option(
       names = "--cpu-list",
       paramLabel = "LIST",
-      description = "Run the nodes on these cores, such as 0-11.")
+      description = "Run the nodes on these cores, such as 0-11, or each on its own: 0-3/4-7/8-11.")
   private String cpuList = "";
 
   @Override

@@ -91,9 +91,9 @@ final class RequestRouter {
   }
 
   /**
-   * Returns whether each replica of this node votes, knows a leader, awaits no restore and has not stopped. A node
-   * that warms up or has a hung task is ready only if it leads, so that a serving cluster always
-   * has a ready node.
+   * Returns whether each replica of this node votes, knows a leader, awaits no restore and has not
+   * stopped. A node that warms up or has a hung task is ready only if it leads, so that a serving
+   * cluster always has a ready node.
    */
   private static boolean isReady(StatusResponse status) {
     if ((status.getIsWarmingUp() || status.getHasHungTask())

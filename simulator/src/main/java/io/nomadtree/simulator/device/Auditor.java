@@ -43,11 +43,10 @@ public final class Auditor implements AutoCloseable {
     } while (!pageRequest.getPageToken().isEmpty());
   }
 
-  /** Returns the names of the children of {@code path}. The read is not recorded. */
-  public List<String> listChildNames(String path) {
+  /** Returns the children of {@code path}. The read is not recorded. */
+  public List<Node> listChildren(String path) {
     return client.readSubtree(ReadRequest.newBuilder().setPath(path).setDepth(1).build()).stream()
         .skip(1)
-        .map(Node::getName)
         .toList();
   }
 

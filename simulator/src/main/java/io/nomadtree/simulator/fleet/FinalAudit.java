@@ -115,9 +115,9 @@ record FinalAudit(Workload workload, List<Auditor> auditors, List<Long> pastTime
         .stream()
         .allMatch(
             siblings ->
-                auditors
-                    .getFirst()
-                    .listChildNames(siblings.getKey())
+                auditors.getFirst().listChildren(siblings.getKey()).stream()
+                    .map(Node::getName)
+                    .toList()
                     .equals(siblings.getValue().stream().map(getName::apply).sorted().toList()));
   }
 

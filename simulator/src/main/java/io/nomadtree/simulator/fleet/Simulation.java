@@ -78,9 +78,11 @@ public final class Simulation {
       fleet.workOffline(true);
 
       runHook("beforeStorm", options.hooks().beforeStorm());
+      options.observer().prepareDevices(devices);
       progress.startPhase("storm", workload.storm().seconds() + " s of arrivals");
       Storm storm = new Storm(testbed, devices, progress, options.observer());
       StormResult result = storm.run(fleet, office);
+      options.observer().onOutcomes(result.outcomes());
       if (options.syncLogFile() != null) {
         SyncLog.write(options.syncLogFile(), workload, storm.getStartTime(), result.outcomes());
       }

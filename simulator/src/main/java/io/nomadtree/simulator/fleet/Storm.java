@@ -63,6 +63,7 @@ final class Storm {
     tasks.add(() -> runFleet(fleet));
     tasks.add(() -> runOfficeRounds(workload, startNanos, office::runRound));
     tasks.add(() -> readers.runReaders(startNanos));
+    tasks.add(() -> observer.runBesideStorm(startNanos));
     tasks.add(this::showProgress);
     workload.storm().faults().forEach(fault -> tasks.add(() -> injectFault(fault)));
     FeedConsumer feed =

@@ -39,7 +39,8 @@ public final class PriceOffice implements AutoCloseable {
                 device.queue(
                     "pricesChanged",
                     products.size(),
-                    transaction -> products.forEach(product -> raisePrice(transaction, product))));
+                    transaction ->
+                        products.forEach(product -> raisePrice(transaction, layout, product))));
     device.upload((kind, count) -> counts.addCount(round.period(), kind, count));
     repricedProductsByRound.add(repricedProducts);
   }
@@ -66,7 +67,7 @@ public final class PriceOffice implements AutoCloseable {
     device.close();
   }
 
-  private void raisePrice(TransactionBuilder transaction, int index) {
+  public static void raisePrice(TransactionBuilder transaction, TreeLayout layout, int index) {
     TreeNode product = transaction.snapshot().getNode(layout.getProductPath(index));
     BigDecimal increase = BigDecimal.valueOf(1 + index % 97, 2);
     transaction.set(

@@ -109,7 +109,7 @@ public final class TreeLayout {
     return "sku-" + product;
   }
 
-  String getProductPath(int product) {
+  public String getProductPath(int product) {
     return getPricesPath() + "/" + getProductName(product);
   }
 
@@ -121,7 +121,7 @@ public final class TreeLayout {
     return getStockPath(warehouse) + "/" + getWarehouseName(warehouse);
   }
 
-  String getStockPath(int warehouse, int product) {
+  public String getStockPath(int warehouse, int product) {
     return getWarehousePath(warehouse) + "/" + getProductName(product);
   }
 

@@ -7,7 +7,6 @@ import com.google.protobuf.ByteString;
 import io.nomadtree.protocol.ArchiveStatus;
 import io.nomadtree.protocol.ReadRequest;
 import io.nomadtree.protocol.ReplicaStatus;
-import io.nomadtree.protocol.ReplicaStatus;
 import io.nomadtree.server.archive.ArchiveFormat;
 import io.nomadtree.server.archive.ArchiveNames;
 import io.nomadtree.server.archive.ArchiveSettings;
@@ -44,7 +43,10 @@ final class ArchiveFenceScriptTest extends ArchiveTestBase {
     sealArchive();
     simulation.runFor(11_000);
     assertStopped("has replaced this cluster");
-    assertThat(cluster.getReplicas()).filteredOn(replica -> replica.getShardId() > 0).isNotEmpty().allMatch(ReplicaStatus::getHasStopped);
+    assertThat(cluster.getReplicas())
+        .filteredOn(replica -> replica.getShardId() > 0)
+        .isNotEmpty()
+        .allMatch(ReplicaStatus::getHasStopped);
 
     cluster.setArchive(_ -> ArchiveSettings.createDefault(ArchiveSettings.NO_LOCATION, null));
     restartNodes();

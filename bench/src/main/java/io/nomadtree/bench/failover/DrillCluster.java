@@ -1,0 +1,152 @@
+package io.nomadtree.bench.failover;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.nomadtree.server.cluster.ClusterDirectory;
+import io.nomadtree.server.cluster.ClusterStatus;
+import io.nomadtree.server.cluster.LocalCluster;
+import io.nomadtree.server.cluster.LocalClusterOptions;
+import io.nomadtree.server.node.ClusterLayout;
+import io.nomadtree.server.node.NodeMain;
+import io.nomadtree.server.node.NodeTuning;
+import io.nomadtree.server.node.Ports;
+import io.nomadtree.server.runtime.JsonFiles;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Nodes with production settings, each on its own cores, so that a failed node's cores are lost.
+ */
+final class DrillCluster implements Closeable {
+  private static final int ZONE_COUNT = 3;
+
+  /** The load of the tree then ends the warm-up. */
+  private static final Duration WARM_UP_TIMEOUT = Duration.ofSeconds(25);
+
+  private static final int MAX_CAUGHT_UP_LAG = 500;
+
+  final LocalCluster nodes;
+  private final Deployment deployment;
+  private final List<DelayProxy> proxies = new ArrayList<>();
+
+  DrillCluster(Path path, Deployment deployment, List<String> cores, List<String> jvmOptions)
+      throws IOException, InterruptedException {
+    this.deployment = deployment;
+    int nodeCount = deployment.nodeCount;
+    ClusterLayout layout =
+        Ports.createLayout(
+                Collections.nCopies(nodeCount, Ports.LOOPBACK_HOST),
+                Ports.reserveBasePort(nodeCount, path),
+                deployment.getShardCount(),
+                LocalClusterOptions.DEFAULT_REPLICA_COUNT)
+            .withZones(
+                IntStream.range(0, nodeCount).mapToObj(i -> "zone-" + i % ZONE_COUNT).toList());
+    ClusterDirectory directory =
+        ClusterDirectory.create(path, layout, true, null, NodeTuning.DEFAULT);
+    if (deployment.roundTripMillis > 0) {
+      insertProxies(directory, layout);
+    }
+    List<String> options = new ArrayList<>();
+    options.add("-D" + NodeMain.WARM_UP_SECONDS_PROPERTY + "=" + NodeMain.DEFAULT_WARM_UP_SECONDS);
+    options.add("-XX:+AlwaysPreTouch");
+    options.addAll(jvmOptions);
+    String cpuList =
+        cores.stream()
+            .gather(Gatherers.windowFixed(Math.max(1, cores.size() / nodeCount)))
+            .map(nodeCores -> String.join(",", nodeCores))
+            .collect(Collectors.joining("/"));
+    nodes =
+        LocalCluster.start(
+            path, LocalClusterOptions.createDefault().withJvmOptions(options).withCpuList(cpuList));
+    long deadlineNanos = System.nanoTime() + WARM_UP_TIMEOUT.toNanos();
+    while (nodes.getStatus().isWarmingUp() && System.nanoTime() - deadlineNanos < 0) {
+      Thread.sleep(500);
+    }
+  }
+
+  /** Applies the round trip of the deployment. The tree is loaded without it, which is faster. */
+  void startDelay() {
+    proxies.forEach(proxy -> proxy.setRoundTrip(Duration.ofMillis(deployment.roundTripMillis)));
+  }
+
+  void stopDelay() {
+    proxies.forEach(proxy -> proxy.setRoundTrip(Duration.ZERO));
+  }
+
+  /** Restarts one node as the rolling restart of docs/operations/operations.md does. */
+  void restartNode(int nodeId) throws IOException {
+    nodes.stopNode(nodeId);
+    nodes.startNode(nodeId);
+    nodes.getClient().awaitStatus(status -> status.isHealthy() && isCaughtUp(status, nodeId));
+  }
+
+  /** Returns how often a node has begun to lead a group. */
+  long countLeaderships() throws IOException {
+    long count = 0;
+    for (int nodeId : nodes.getNodeIds()) {
+      try (Stream<String> lines = Files.lines(nodes.getLogFile(nodeId))) {
+        count += lines.filter(line -> line.contains(": leading in term")).count();
+      }
+    }
+    return count;
+  }
+
+  /** Returns the shards that have no majority without {@code failedNodeIds}. */
+  Set<Integer> listStoppedShards(List<Integer> failedNodeIds) throws IOException {
+    Set<Integer> shardIds = new HashSet<>();
+    for (var shard : nodes.getStatus().checkHasMap().getShardsList()) {
+      if (2 * shard.getVoterNodeIdsList().stream().filter(failedNodeIds::contains).count()
+          >= shard.getVoterNodeIdsCount()) {
+        shardIds.add(shard.getId());
+      }
+    }
+    return shardIds;
+  }
+
+  @Override
+  public void close() throws IOException {
+    // A paused node does not stop gracefully.
+    for (int nodeId : nodes.getNodeIds()) {
+      nodes.killNode(nodeId);
+    }
+    nodes.close();
+    for (DelayProxy proxy : proxies) {
+      proxy.close();
+    }
+  }
+
+  private static boolean isCaughtUp(ClusterStatus status, int nodeId) {
+    return status.shards().stream()
+        .flatMap(shard -> shard.replicas().stream())
+        .allMatch(replica -> replica.nodeId() != nodeId || replica.lag() <= MAX_CAUGHT_UP_LAG);
+  }
+
+  private void insertProxies(ClusterDirectory directory, ClusterLayout layout) throws IOException {
+    for (ClusterLayout.Member member : layout.nodes()) {
+      proxies.add(new DelayProxy(member.peerPort()));
+    }
+    for (int nodeId : layout.listNodeIds()) {
+      Path file = directory.getConfigurationFile(nodeId);
+      JsonNode configuration = JsonFiles.read(file, JsonNode.class);
+      for (JsonNode member : configuration.get("cluster").get("nodes")) {
+        int memberId = member.get("id").intValue();
+        if (memberId != nodeId) {
+          ((ObjectNode) member).put("peerPort", proxies.get(memberId - 1).getPort());
+        }
+      }
+      JsonFiles.write(file, configuration);
+    }
+  }
+}
