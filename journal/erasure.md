@@ -68,7 +68,17 @@ A delta resolves the previous scope by name at the device's watermark, where the
 | Compare with the anchors in the cursor | Misses exclusions, and has to be repeated for a changed scope |
 | **The shard refuses a delta that misses a previous name in a partition with a later erasure** | `ErasedNames`. The download starts again as after pruning. A path that never existed there costs a needless whole download |
 
-The feed has the same cause, but its cursor names no node, so it remains a known issue. The mirror checks with each batch that its top node existed.
+The feed had the same cause: a reader of `/west/NAME` got no delete. `ErasedPaths` now applies the same rule.
+
+| Option for the feed | Result |
+|---|---|
+| Show the end of any erased node that can have had the name | Shows a sibling's transactions to a reader without a grant on it |
+| Keep a hash of each erased name | Anyone with the files could confirm a guess |
+| Node IDs in the cursor | A reader that starts with `from` has none, and the cursor would need a signature |
+| The error alone | A replay of an account that was created late could never pass a sibling's erasure |
+| **The error, and a bit in the cursor that says that the reader holds nothing** | A needless error costs one request, and loses no event |
+
+The mirror checks with each batch that its top node existed.
 It also missed an erasure that a restore had repeated, which has no transaction, if its cursor was below the cut. It now copies a snapshot in each new epoch.
 
 ## Cost

@@ -1,9 +1,12 @@
 package io.nomadtree.integration.office;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.nomadtree.core.Timestamps;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 
@@ -21,13 +24,7 @@ class ErasureApiTest extends OfficeTestBase {
             .textValue();
     JsonNode subtree = admin.post(CREATE, "{'node':'~/east/bolt','reason':'T-2'}");
     assertThat(subtree.get("archived").booleanValue()).isTrue();
-    waitUntil(
-        () ->
-            !admin
-                .get("/v1/erasures/report?id=%s", subtree.get("id").textValue())
-                .get("pending")
-                .toString()
-                .contains("history"));
+    waitUntilRewritten(subtree);
 
     assertThat(
             west.summarize(
@@ -65,13 +62,7 @@ class ErasureApiTest extends OfficeTestBase {
 
     JsonNode report =
         admin.post(CREATE, "{'node':'~/west/acme','fields':['phone'],'reason':'T-1'}");
-    waitUntil(
-        () ->
-            !admin
-                .get("/v1/erasures/report?id=%s", report.get("id").textValue())
-                .get("pending")
-                .toString()
-                .contains("history"));
+    waitUntilRewritten(report);
 
     assertThat(
             admin.summarize(
@@ -107,6 +98,46 @@ class ErasureApiTest extends OfficeTestBase {
         admin.post("/v1/revert", "{'transaction':'%s'}", verdict.get("transaction").textValue());
     assertThat(reply.at("/results/0/outcome").textValue()).isEqualTo("reverted");
     return admin.getId(path);
+  }
+
+  @Test
+  void feedWithAnErasedNameInItsPathReportsTheErasure() throws Exception {
+    admin.post("/v1/consumers/create", "{'name':'%s','from':'%s'}", testName, start);
+    String feed = "/v1/feed?consumer=%s&path=~/%s";
+    JsonNode erasure = admin.post(CREATE, "{'node':'~/east/bolt','reason':'T-1'}");
+    waitUntilRewritten(erasure);
+    admin.commit(formatInsert("~/east", "bolt", "{}"));
+
+    assertThat(admin.get(feed, testName, "west/acme").get("events")).isEmpty();
+    Throwable error = catchThrowable(() -> admin.get(feed, testName, "east/bolt"));
+    assertThat(error).hasMessageContainingAll("HISTORY_PRUNED", "erasure");
+    String cursor = error.getMessage().replaceAll("(?s).*\"cursor\": \"([^\"]+)\".*", "$1");
+    admin.post("/v1/consumers/acknowledge", "{'name':'%s','cursor':'%s'}", testName, cursor);
+
+    // Each of these pages begins before the erasure or the insert.
+    List<String> operations = new ArrayList<>();
+    for (boolean hasMore = true; hasMore; ) {
+      JsonNode page = admin.get(feed + "&limit=1", testName, "east/bolt");
+      operations.addAll(admin.summarize(page.get("events"), "/effects/0/op"));
+      admin.post(
+          "/v1/consumers/acknowledge",
+          "{'name':'%s','cursor':'%s'}",
+          testName,
+          page.get("cursor").textValue());
+      hasMore = page.get("hasMore").booleanValue();
+    }
+    assertThat(operations).containsExactly("insert");
+    admin.deleteConsumer(testName);
+  }
+
+  private void waitUntilRewritten(JsonNode erasure) throws Exception {
+    waitUntil(
+        () ->
+            !admin
+                .get("/v1/erasures/report?id=%s", erasure.get("id").textValue())
+                .get("pending")
+                .toString()
+                .contains("history"));
   }
 
   @Test

@@ -152,6 +152,9 @@ public final class ErasureService {
               () ->
                   response.setDocument(
                       registry.loadDocument(registry.getErasure(request.getReadDocument()))));
+      case FIND_NAME_ERASURE ->
+          CompletableFuture.completedFuture(
+              response.setTimestamp(findLastNameErasure(request.getFindNameErasure())));
       case LIST_AFTER -> {
         registry.getErasuresById().tailMap(request.getListAfter(), false).values().stream()
             .limit(MAX_LISTED_COUNT)

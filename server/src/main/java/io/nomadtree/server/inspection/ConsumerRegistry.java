@@ -108,7 +108,7 @@ final class ConsumerRegistry {
     long position = getSharedPosition(stored);
     return requested.getPosition() > position
         || (requested.getPosition() == position
-            && requested.getEpoch() != stored.getEpoch()
+            && (requested.getEpoch() != stored.getEpoch() || requested.getIsReaderEmpty())
             && requested.getEpoch() == epochs.getCurrent());
   }
 

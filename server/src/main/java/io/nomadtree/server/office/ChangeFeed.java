@@ -31,6 +31,8 @@ final class ChangeFeed {
   private static final int MIN_FILTERED_COUNT = 1000;
 
   private final ClusterAccess cluster;
+  private final List<String> subtree;
+  private final FeedCursor start;
   private final EventFormatter formatter;
   private final @Nullable String label;
   private final int maxCount;
@@ -43,15 +45,12 @@ final class ChangeFeed {
 
   private ChangeFeed(ClusterAccess cluster, Arguments request) {
     this.cluster = cluster;
-    formatter =
-        new EventFormatter(
-            cluster,
-            cluster.getPaths().checkReadable(request.getText("path", "/")),
-            /* expandsMerges= */ true);
+    subtree = cluster.getPaths().checkReadable(request.getText("path", "/"));
+    formatter = new EventFormatter(cluster, subtree, /* expandsMerges= */ true);
     label = request.hasValue("label") ? request.getText("label") : null;
     maxCount = request.getLimit(DEFAULT_EVENT_COUNT, MAX_EVENT_COUNT);
-    FeedCursor start = findStart(cluster, request);
-    position = start.limitToBackup(cluster).timestamp();
+    start = findStart(cluster, request).limitToBackup(cluster);
+    position = start.timestamp();
     lostAfter =
         request.hasValue("consumer")
             ? cluster.getEpochs().getSharedThrough(start.epoch())
@@ -74,12 +73,17 @@ final class ChangeFeed {
     while (feed.events.isEmpty() && ClusterAccess.await(poll.awaitVerdict(feed.position))) {
       feed.addEvents(ClusterAccess.await(poll.readNextPage(feed.position)));
     }
+    boolean wasReaderEmpty = feed.start.isReaderEmpty() || feed.start.timestamp() == 0;
+    if (!wasReaderEmpty) {
+      ErasedPaths.checkPath(cluster, feed.subtree, feed.start.timestamp());
+    }
+    boolean isReaderEmpty = wasReaderEmpty && feed.events.isEmpty() && !feed.subtree.isEmpty();
     ObjectNode reply = Json.createObject();
     if (feed.lostAfter != Epochs.UNLIMITED) {
       reply.put("lostAfter", Timestamps.format(feed.lostAfter));
     }
     reply
-        .put("cursor", feed.formatCursor(feed.position))
+        .put("cursor", feed.formatCursor(feed.position, isReaderEmpty))
         .put("hasMore", poll.hasMore(feed.position));
     return reply.set("events", feed.events);
   }
@@ -118,16 +122,18 @@ final class ChangeFeed {
                 .toList(),
             matches.stream().mapToLong(StoredTransaction::getSerializedSize).sum(),
             (record, event) ->
-                event.put("cursor", formatCursor(record.getVerdict().getTimestamp())),
+                event.put(
+                    "cursor",
+                    formatCursor(record.getVerdict().getTimestamp(), /* isReaderEmpty= */ false)),
             events);
     if (coveredCount < matches.size()) {
       position = getTimestamp(matches.get(coveredCount)) - 1;
     }
   }
 
-  private String formatCursor(long timestamp) {
+  private String formatCursor(long timestamp, boolean isReaderEmpty) {
     Epochs epochs = cluster.getEpochs();
-    return new FeedCursor(epochs.getCurrent(), timestamp).format(epochs);
+    return new FeedCursor(epochs.getCurrent(), timestamp, isReaderEmpty).format(epochs);
   }
 
   private static long getTimestamp(StoredTransaction stored) {

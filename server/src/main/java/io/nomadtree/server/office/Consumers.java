@@ -140,11 +140,14 @@ final class Consumers {
   }
 
   private static FeedCursor getCursor(StoredConsumer consumer) {
-    return new FeedCursor(consumer.getEpoch(), consumer.getPosition());
+    return new FeedCursor(consumer.getEpoch(), consumer.getPosition(), consumer.getIsReaderEmpty());
   }
 
   private static void setCursor(StoredConsumer.Builder consumer, FeedCursor cursor) {
-    consumer.setEpoch(cursor.epoch()).setPosition(cursor.timestamp());
+    consumer
+        .setEpoch(cursor.epoch())
+        .setPosition(cursor.timestamp())
+        .setIsReaderEmpty(cursor.isReaderEmpty());
   }
 
   private static ObjectNode formatConsumer(ClusterAccess cluster, StoredConsumer consumer) {

@@ -97,6 +97,12 @@ final class ErasureRequests {
         .orElse(0);
   }
 
+  /** Returns the timestamp of the last erasure that can have removed a name in a partition. */
+  static long findLastNameErasure(ClusterAccess cluster, long placementKey) {
+    return callRoot(cluster, ErasureRequest.newBuilder().setFindNameErasure(placementKey))
+        .getTimestamp();
+  }
+
   private static List<ErasureReport> listReports(ClusterAccess cluster) {
     List<ErasureReport> reports = new ArrayList<>();
     // No ID is 0.

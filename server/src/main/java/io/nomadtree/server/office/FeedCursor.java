@@ -18,24 +18,34 @@ import java.util.stream.Collectors;
  * it grants nothing, so it needs no signature.
  *
  * @param timestamp the events after it follow; 0 stands for the oldest retained event
+ * @param isReaderEmpty the reader of a feed with a path holds no node at this position, so it
+ *     cannot miss an erasure; see {@link ErasedPaths}
  */
-record FeedCursor(int epoch, long timestamp) {
+record FeedCursor(int epoch, long timestamp, boolean isReaderEmpty) {
+  private static final String EMPTY_READER_SUFFIX = ".0";
   private static final int MAX_ORIGIN_COUNT = 8;
   private static final String POSITION_FORMAT = "[0-9a-f]{8}-[0-7][0-9a-f]{15}";
   private static final Pattern FORMAT =
       Pattern.compile(POSITION_FORMAT + "(\\." + POSITION_FORMAT + "){0," + MAX_ORIGIN_COUNT + "}");
   private static final String EARLIEST = "earliest";
 
+  FeedCursor(int epoch, long timestamp) {
+    this(epoch, timestamp, false);
+  }
+
   /**
    * Parses a cursor, and checks that this cluster can have issued it. A cursor from before a
    * restore stays valid if the backup has every event up to it.
    */
   static FeedCursor parse(String text, ClusterAccess cluster) {
-    if (!FORMAT.matcher(text).matches()) {
+    boolean isReaderEmpty = text.endsWith(EMPTY_READER_SUFFIX);
+    String positionText =
+        isReaderEmpty ? text.substring(0, text.length() - EMPTY_READER_SUFFIX.length()) : text;
+    if (!FORMAT.matcher(positionText).matches()) {
       throw Arguments.createMalformed("\"cursor\" is \"" + text + "\", which no reply contained");
     }
     List<FeedCursor> positions =
-        Arrays.stream(text.split("\\.", -1)).map(FeedCursor::parsePosition).toList();
+        Arrays.stream(positionText.split("\\.", -1)).map(FeedCursor::parsePosition).toList();
     FeedCursor cursor = positions.getFirst();
     FeedCursor known = cursor;
     for (FeedCursor origin : positions.subList(1, positions.size())) {
@@ -48,7 +58,7 @@ record FeedCursor(int epoch, long timestamp) {
       throw createRestartError(cluster.getEpochs(), "cursor " + text, shared.timestamp);
     }
     cluster.checkPast(shared.timestamp);
-    return shared;
+    return new FeedCursor(shared.epoch, shared.timestamp, isReaderEmpty);
   }
 
   private static FeedCursor parsePosition(String text) {
@@ -96,7 +106,8 @@ record FeedCursor(int epoch, long timestamp) {
 
   /** Returns the last position of the current history that is not past this one. */
   FeedCursor limitToBackup(ClusterAccess cluster) {
-    return new FeedCursor(epoch, Math.min(timestamp, cluster.getEpochs().getSharedThrough(epoch)));
+    return new FeedCursor(
+        epoch, Math.min(timestamp, cluster.getEpochs().getSharedThrough(epoch)), isReaderEmpty);
   }
 
   /**
@@ -115,7 +126,9 @@ record FeedCursor(int epoch, long timestamp) {
         positions.add(new FeedCursor(origin.getParentEpoch(), sharedThrough));
       }
     }
-    return positions.stream().map(FeedCursor::formatPosition).collect(Collectors.joining("."));
+    return positions.stream()
+        .map(FeedCursor::formatPosition)
+        .collect(Collectors.joining(".", "", isReaderEmpty ? EMPTY_READER_SUFFIX : ""));
   }
 
   private String formatPosition() {
