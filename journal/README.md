@@ -36,6 +36,7 @@ the [manual](../README.md#documentation) describes today's. [bugs/](bugs) has th
 - [Several subjects on one device, and erasure](subjects-on-a-device.md)
 - [What a withdrawn grant still authorizes](withdrawn-grants.md)
 - [Erasure](erasure.md)
+- [Erasing from a browser's files](browser-erasure.md)
 
 ## Commit and replication
 

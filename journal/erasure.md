@@ -95,9 +95,8 @@ Not measured: a sync whose base is below an erasure, a device's rewrite, and a c
 ## Open
 
 - A pass scans all stored transactions and compacts all files. A list of transactions by node, and compaction of ranges, would make it proportional to the erasure.
-- In Chromium, a search found the outbox's values in the log of IndexedDB. The replica had none.
-  Deleting a scratch database, which starts a compaction, only moved them into a table. So did deleting two, and in a store of 30 MB they were in an older table already.
-  The outbox would have to move to a new database, or be encrypted under a key that the purge replaces. Other browsers were not searched.
+- In Chromium, a search found the outbox's values in the log of IndexedDB, and three attempts to force a compaction failed.
+  [The records are now encrypted](browser-erasure.md) under a key that the purge replaces. Other browsers were not searched.
 - A standby cluster keeps the values until it is promoted or replaced. The report only says so.
 - `diff` shows no mark for an erased value.
 - Attachments are not built. Their objects will need a step here, and must survive a restore into another archive location.

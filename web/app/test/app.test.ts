@@ -888,7 +888,7 @@ test("a damaged entry is reported, and can only be discarded", async () => {
   await ana.setOnline(false);
   await ana.addNote("To be damaged");
   await ana.addNote("Intact");
-  await ana.corruptRecord("ana", "To be damaged");
+  await ana.corruptEntry("ana", 1);
   await ana.page.reload();
   await ana.setOnline(true);
   await ana.main

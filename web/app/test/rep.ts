@@ -144,27 +144,24 @@ export class Rep {
     await this.main.getByRole("article").getByText(text).waitFor();
   }
 
-  /** Changes one byte of `text` in the stored records of `repName`. */
-  corruptRecord(repName: string, text: string): Promise<void> {
+  /** Changes one byte in the middle of the stored transaction of `repName` with that `sequence`. */
+  corruptEntry(repName: string, sequence: number): Promise<void> {
     return this.page.evaluate(
       (target) =>
         new Promise<void>((resolve) => {
-          const opening = indexedDB.open(`nomadtree/${target.repName}`);
+          const opening = indexedDB.open(`nomadtree-records/nomadtree/${target.repName}`);
           opening.onsuccess = () => {
             const transaction = opening.result.transaction("records", "readwrite");
-            const reading = transaction.objectStore("records").openCursor();
+            const reading = transaction.objectStore("records").openCursor(target.key);
             reading.onsuccess = () => {
-              const bytes = (reading.result?.value ?? new Uint8Array()) as Uint8Array;
-              const offset = new TextDecoder("latin1").decode(bytes).indexOf(target.text);
-              if (offset >= 0) {
-                reading.result?.update(bytes.fill(0, offset, offset + 1));
-              }
-              reading.result?.continue();
+              const bytes = reading.result?.value as Uint8Array;
+              const offset = bytes.length >> 1;
+              reading.result?.update(bytes.map((byte, index) => (index === offset ? ~byte : byte)));
             };
             transaction.oncomplete = () => resolve();
           };
         }),
-      { repName, text },
+      { repName, key: `entry/${sequence.toString(16).padStart(16, "0")}` },
     );
   }
 

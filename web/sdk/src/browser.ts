@@ -1,38 +1,31 @@
 /** The entry point `@nomadtree/sdk/browser`: a storage in IndexedDB. */
-import { dequal } from "dequal";
-import { openDB, type DBSchema, type IDBPDatabase, type IDBPObjectStore } from "idb";
 import { NomadtreeError } from "./model/errors.js";
-import { IndexedDbCache } from "./store/indexed-db-cache.js";
+import { IndexedDbCache } from "./store/browser/indexed-db-cache.js";
+import { RecordDatabase } from "./store/browser/record-database.js";
 import { isOutOfSpace, RESERVE_NAME, SpaceReserve } from "./store/space-reserve.js";
 import type { Batch, Cache, Precondition, Storage, WriteOptions } from "./store/storage.js";
 import { runWithTabLock } from "./sync/tab-lock.js";
 
-const RECORDS = "records";
 /** A smaller aborted write leaves far less in Chromium's log than one block of the reserve. */
 const MIN_COMPACTED_RECORD_COUNT = 16;
 const COMPACTION_TIMEOUT_MILLIS = 2000;
 const COMPACTION_POLL_MILLIS = 100;
 
-interface Schema extends DBSchema {
-  [RECORDS]: { key: string; value: Uint8Array };
-}
-type Database = IDBPDatabase<Schema>;
-type ReadStore = IDBPObjectStore<Schema, [typeof RECORDS], typeof RECORDS>;
-
 /**
  * An IndexedDB database that all tabs and workers of an origin can share. Web Locks order their
  * writes, and the browser releases the locks of a tab that closes. Each write is one transaction
- * with strict durability, because the default lets a power loss undo a completed transaction.
+ * with strict durability.
  */
 export class IndexedDbStorage implements Storage {
   readonly #name: string;
   readonly #channel: BroadcastChannel;
   readonly #reserve: SpaceReserve;
-  #database: Promise<Database> | undefined;
+  readonly #records: RecordDatabase;
 
   private constructor(name: string) {
     this.#name = `nomadtree/${name}`;
     this.#channel = new BroadcastChannel(this.#name);
+    this.#records = new RecordDatabase(this.#name);
     this.#reserve = new SpaceReserve(this.#createCache(RESERVE_NAME));
   }
 
@@ -45,38 +38,45 @@ export class IndexedDbStorage implements Storage {
       );
     }
     const storage = new IndexedDbStorage(name);
-    await storage.#getDatabase();
+    await storage.#records.connect();
     await storage.#reserve.tryRefill();
     return storage;
   }
 
-  read(key: string): Promise<Uint8Array | undefined> {
-    return this.#readRecords((store) => store.get(key));
+  get hasLostLastWrite(): boolean {
+    return this.#records.hasLostRecords;
+  }
+
+  set hasLostLastWrite(value: boolean) {
+    this.#records.hasLostRecords = value;
+  }
+
+  async read(key: string): Promise<Uint8Array | undefined> {
+    return (await this.#records.readRange(IDBKeyRange.only(key)))[0];
   }
 
   readRange(firstKey: string, endKey: string, maxCount?: number): Promise<Uint8Array[]> {
-    const range = IDBKeyRange.bound(firstKey, endKey, false, true);
-    return this.#readRecords((store) => store.getAll(range, maxCount));
+    return this.#records.readRange(IDBKeyRange.bound(firstKey, endKey, false, true), maxCount);
   }
 
   write(batch: Batch, precondition: Precondition, options?: WriteOptions): Promise<void> {
-    const writeRecords = (isRepeated = false): Promise<void> =>
-      this.#writeRecords(batch, precondition).catch(async (error: unknown) => {
-        if (isOutOfSpace(error) && batch.size >= MIN_COMPACTED_RECORD_COUNT) {
-          await this.#compactFiles().catch(() => undefined);
-          // The compaction has also freed the log of earlier writes, which can be enough.
-          if (!isRepeated) {
-            return writeRecords(true);
-          }
-        }
-        throw error;
-      });
-    return this.#reserve.runWrite(writeRecords, options);
+    const writeRecords = () => this.#writeRecords(batch, precondition);
+    return this.#reserve.runWrite(
+      batch.size < MIN_COMPACTED_RECORD_COUNT
+        ? writeRecords
+        : () => this.#runCompacting(writeRecords),
+      options,
+    );
   }
 
   getCache(name: string): Cache {
     // Only Chromium has this property. Safari's private windows cannot store blobs.
-    return this.#reserve.limitWrites(this.#createCache(name, "userAgentData" in navigator));
+    const cache = this.#reserve.limitWrites(this.#createCache(name, "userAgentData" in navigator));
+    return { ...cache, write: (values) => this.#runCompacting(() => cache.write(values)) };
+  }
+
+  tryPurgeFiles(): Promise<boolean> {
+    return this.#records.tryReplaceKey((write) => this.#reserve.runWrite(write));
   }
 
   #createCache(name: string, storesBlobs = false): IndexedDbCache {
@@ -84,34 +84,23 @@ export class IndexedDbStorage implements Storage {
   }
 
   async #writeRecords(batch: Batch, precondition: Precondition): Promise<void> {
-    const database = await this.#getDatabase();
-    const transaction = database.transaction(RECORDS, "readwrite", { durability: "strict" });
-    // A transaction commits by itself once it has no request, so this awaits only its requests.
-    const applyBatch = async () => {
-      if (!dequal(await transaction.store.get(precondition.key), precondition.value)) {
-        throw new Error(`record "${precondition.key}" was changed without the lock, or cleared`);
-      }
-      const requests = [];
-      try {
-        for (const [key, value] of batch) {
-          // Structured cloning copies the whole buffer behind a view, and slice() trims it.
-          requests.push(
-            value ? transaction.store.put(value.slice(), key) : transaction.store.delete(key),
-          );
-        }
-        transaction.commit();
-      } catch (error) {
-        // An exception from put() does not abort, and the earlier requests would commit.
-        transaction.abort();
-        throw error;
-      } finally {
-        // After an exceeded quota, Chromium can leave a request without a result for ever.
-        void Promise.allSettled(requests);
-      }
-    };
-    // Only completion shows success: an exceeded quota can abort after all requests succeeded.
-    await Promise.all([applyBatch(), transaction.done]);
+    await this.#records.write(batch, precondition);
     this.#channel.postMessage(null);
+  }
+
+  /** Repeats `write` once if it exceeds the quota. A compaction also frees the log of earlier writes. */
+  async #runCompacting(write: () => Promise<void>, isRepeated = false): Promise<void> {
+    try {
+      await write();
+    } catch (error) {
+      if (isOutOfSpace(error)) {
+        await this.#compactFiles().catch(() => undefined);
+        if (!isRepeated) {
+          return this.#runCompacting(write, true);
+        }
+      }
+      throw error;
+    }
   }
 
   /**
@@ -159,33 +148,6 @@ export class IndexedDbStorage implements Storage {
 
   async close(): Promise<void> {
     this.#channel.close();
-    (await this.#database)?.close();
-  }
-
-  /** Commits at once. The open transaction of a suspended tab blocks all writes for 60 s. */
-  async #readRecords<T>(sendRequest: (store: ReadStore) => Promise<T>): Promise<T> {
-    const transaction = (await this.#getDatabase()).transaction(RECORDS);
-    const request = sendRequest(transaction.store);
-    transaction.commit();
-    return (await Promise.all([request, transaction.done]))[0];
-  }
-
-  /** Reconnects after the browser closed the connection, as it does when it clears site data. */
-  #getDatabase(): Promise<Database> {
-    const forgetConnection = () => {
-      this.#database = undefined;
-    };
-    this.#database ??= openDB(this.#name, 1, {
-      upgrade: (database) => database.createObjectStore(RECORDS),
-      blocking: (_currentVersion, _blockedVersion, event) => {
-        (event.target as IDBDatabase).close();
-        forgetConnection();
-      },
-      terminated: forgetConnection,
-    }).catch((error: unknown) => {
-      forgetConnection();
-      throw error;
-    }) as Promise<Database>;
-    return this.#database;
+    await this.#records.close();
   }
 }

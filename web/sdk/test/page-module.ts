@@ -30,6 +30,61 @@ export async function openTab(storeName: string, options: ClientOptions, account
   return tab;
 }
 
+/** Writes a store as the SDKs of formats 1 to 3 did. Their values are in base64. */
+export async function writePlainRecords(storeName: string, records: Record<string, string>) {
+  const database = await openDB(`nomadtree/${storeName}`, 1, {
+    upgrade: (created) => created.createObjectStore("records"),
+  });
+  try {
+    for (const [key, text] of Object.entries(records)) {
+      const value = Uint8Array.from(atob(text), (character) => character.charCodeAt(0));
+      await database.put("records", value, key);
+    }
+  } finally {
+    database.close();
+  }
+}
+
+/** Returns the first bytes of the seed of each key of the origin. */
+export async function listKeySeeds(): Promise<number[][]> {
+  const seeds = [];
+  for (const { name = "" } of await indexedDB.databases()) {
+    if (name.startsWith("nomadtree-key-")) {
+      const database = await openDB(name);
+      seeds.push([...((await database.get("values", "0")) as Uint8Array).subarray(0, 32)]);
+      database.close();
+    }
+  }
+  return seeds;
+}
+
+/** Deletes the copies with `copyNames` of each key of the origin. */
+export async function deleteKeyCopies(copyNames: string[]): Promise<void> {
+  for (const { name = "" } of await indexedDB.databases()) {
+    if (name.startsWith("nomadtree-key-")) {
+      const database = await openDB(name);
+      await Promise.all(copyNames.map((copyName) => database.delete("values", copyName)));
+      database.close();
+    }
+  }
+}
+
+/** After `count` more transactions, opens and deletions, all fail, as if the tab had been killed. */
+export function failAfterSteps(count: number): void {
+  const wrapMethod = <T extends object>(prototype: T, name: keyof T) => {
+    const original = prototype[name] as (...values: unknown[]) => unknown;
+    prototype[name] = function (this: unknown, ...values: unknown[]) {
+      if (count-- <= 0) {
+        throw new Error("the tab is killed");
+      }
+      return original.apply(this, values);
+    } as T[keyof T];
+  };
+  wrapMethod(IDBDatabase.prototype, "transaction");
+  wrapMethod(IDBFactory.prototype, "open");
+  wrapMethod(IDBFactory.prototype, "deleteDatabase");
+}
+
 const FILLER = "filler";
 
 /** Writes other data of the origin until not even 100 bytes fit. */

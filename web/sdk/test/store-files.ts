@@ -15,7 +15,10 @@ export function createSecret(): string {
   return String.fromCharCode(...Array.from({ length: 24 }, () => randomInt(0x21, 0x7f)));
 }
 
-export async function listFilesWithText(directory: string, text: string): Promise<string[]> {
+export async function listFilesWithText(
+  directory: string,
+  text: string | Buffer,
+): Promise<string[]> {
   const files = (await readdir(directory, { recursive: true })).map((name) =>
     join(directory, name),
   );

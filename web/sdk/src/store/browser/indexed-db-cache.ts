@@ -1,5 +1,5 @@
 import { deleteDB, openDB, type IDBPObjectStore } from "idb";
-import type { ListableCache } from "./space-reserve.js";
+import type { ListableCache } from "../space-reserve.js";
 
 const VALUES = "values";
 

@@ -1,0 +1,190 @@
+/** What Chromium's files hold after an erasure, and after the migration of an earlier store. */
+import { randomBytes } from "node:crypto";
+import { readFile } from "node:fs/promises";
+import { expect, inject, onTestFinished, test } from "vitest";
+import { launchChromium, openPageWithModule } from "../../test-support/chromium.js";
+import { runCommand } from "../../test-support/cluster.js";
+import { ROOT_ID } from "../src/index.js";
+import { commitTransaction, createTree, startOwnCluster, syncDevice } from "./fixtures.js";
+import type * as pageModule from "./page-module.js";
+import { createDirectory, createSecret, listFilesWithText } from "./store-files.js";
+
+declare const sdk: typeof pageModule;
+
+async function launchProfile(origin = inject("cluster").urls[0]) {
+  const directory = await createDirectory();
+  const context = await launchChromium(directory);
+  onTestFinished(() => context.close());
+  const module = new URL("page-module.ts", import.meta.url);
+  return {
+    context,
+    origin,
+    openPage: () => openPageWithModule(context, origin, module, "sdk"),
+    listCopies: (texts: readonly (string | Buffer)[]) =>
+      Promise.all(texts.map((text) => listFilesWithText(directory, text))),
+  };
+}
+
+async function readFormat2Records(): Promise<Record<string, string>> {
+  const text = await readFile(new URL("store-format-2.json", import.meta.url), "utf8");
+  return (JSON.parse(text) as { records: Record<string, string> }).records;
+}
+
+test("after an erasure, no file has a value or the key that has encrypted it", async () => {
+  const cluster = await startOwnCluster("--nodes", "1", "--archive", "none");
+  const runJsonCommand = async (...options: string[]) =>
+    JSON.parse(await runCommand(...options, "--json", "--cluster", cluster.directory)) as {
+      id: string;
+      pending: { copy: string }[];
+    };
+  const { office, acme, path } = await createTree(cluster);
+  const { openPage, listCopies } = await launchProfile(cluster.urls[0]);
+  const openTab = async () =>
+    (await openPage()).evaluateHandle((values) => sdk.openTab(...values), [
+      path,
+      cluster,
+      acme,
+    ] as const);
+  const [tab, otherTab] = [await openTab(), await openTab()];
+  const sync = async () =>
+    (await tab.evaluate(({ device }) => device.sync())).verdicts.map(({ status }) => status);
+  const setPhone = (phone: string) =>
+    tab.evaluate(({ device }, [id, text]) => device.transact((tx) => tx.set(id, "phone", text)), [
+      acme,
+      phone,
+    ] as const);
+  const secrets = [createSecret(), createSecret(), createSecret(), createSecret()] as const;
+  const [committed, refused, found, late] = secrets;
+  await tab.evaluate(({ device }, subscription) => device.subscribe([subscription]), path);
+  await sync();
+  await setPhone(committed);
+  await sync();
+  await setPhone(refused);
+  await syncDevice(office);
+  await commitTransaction(office, (tx) => tx.set(acme, "phone", found));
+  expect(await sync()).toEqual(["refused"]);
+  await setPhone(late);
+  const seeds = await (await openPage()).evaluate(() => sdk.listKeySeeds());
+  const formerKeys = seeds.map((seed) => Buffer.from(seed));
+  expect(new Set((await listCopies(formerKeys)).map(({ length }) => length))).toEqual(new Set([2]));
+
+  const { id } = await runJsonCommand("erase", acme, "--fields", "phone", "--reason", "GDPR-1");
+  await expect
+    .poll(async () => (await runJsonCommand("erasures", "show", id)).pending[0]?.copy)
+    .not.toBe("history");
+  expect(await sync()).toEqual(["committed"]);
+  await syncDevice(office);
+
+  expect((await runJsonCommand("erasures", "show", id, "--wait")).pending).toEqual([]);
+  // The browser deletes files in the background.
+  const listAllCopies = async () => (await listCopies([...secrets, ...formerKeys])).flat();
+  await expect.poll(listAllCopies, { timeout: 30_000 }).toEqual([]);
+  // That tab has loaded the former key.
+  await otherTab.evaluate(({ addOne }) => addOne());
+  const restarted = await openTab();
+  expect(await restarted.evaluate(({ total }) => total)).toBe("1");
+  expect(await restarted.evaluate(({ device }) => device.getRefusals().length)).toBe(1);
+});
+
+test.for([0, 300])("erases the earlier database after %i more records", async (recordCount) => {
+  const { openPage, listCopies } = await launchProfile();
+  const page = await openPage();
+  const secret = createSecret();
+  const records = Object.fromEntries(
+    Array.from({ length: 1 + recordCount }, (_, index) => [
+      `entry/${index}`,
+      (index === 0 ? Buffer.from(secret) : randomBytes(50_000)).toString("base64"),
+    ]),
+  );
+  await page.evaluate((values) => sdk.writePlainRecords("old", values), records);
+  expect((await listCopies([secret])).flat()).not.toEqual([]);
+
+  const value = await page.evaluate(async () =>
+    new TextDecoder().decode(await (await sdk.IndexedDbStorage.open("old")).read("entry/0")),
+  );
+
+  expect(value).toBe(secret);
+  await expect
+    .poll(async () => (await listCopies([secret])).flat(), { timeout: 30_000 })
+    .toEqual([]);
+  await expect(page.evaluate(() => sdk.writePlainRecords("old", {}))).rejects.toThrow(/version/);
+});
+
+test.for(["migration", "purge"])("keeps all records if a %s ends at any step", async (action) => {
+  const { openPage } = await launchProfile();
+  const records = await readFormat2Records();
+  const reader = await openPage();
+  for (let stepCount = 0, isComplete = false; !isComplete; stepCount++) {
+    const name = `store-${stepCount}`;
+    await reader.evaluate((values) => sdk.writePlainRecords(...values), [name, records] as const);
+    const killed = await openPage();
+
+    isComplete = await killed.evaluate(
+      async ([storeName, count, isPurge]) => {
+        const storage = isPurge ? await sdk.IndexedDbStorage.open(storeName) : undefined;
+        sdk.failAfterSteps(count);
+        const running = storage?.tryPurgeFiles() ?? sdk.IndexedDbStorage.open(storeName);
+        // A migration ignores the failure of its last steps, and the reserve follows them.
+        return running.then(
+          () => isPurge || count > 16,
+          () => false,
+        );
+      },
+      [name, stepCount, action === "purge"] as const,
+    );
+
+    await killed.close();
+    const values = await reader.evaluate(async (storeName) => {
+      const storage = await sdk.IndexedDbStorage.open(storeName);
+      const isPurged = await storage.tryPurgeFiles();
+      const found = await storage.readRange("a", "z").finally(() => storage.close());
+      return isPurged && found.map((value) => btoa(String.fromCharCode(...value)));
+    }, name);
+    expect(values).toEqual(Object.values(records));
+  }
+});
+
+test("uses an earlier store whose copy exceeds the quota, and migrates it later", async () => {
+  const { context, origin, openPage } = await launchProfile();
+  const page = await openPage();
+  const devTools = await context.newCDPSession(page);
+  await devTools.send("Storage.overrideQuotaForOrigin", { origin, quotaSize: 3_000_000 });
+  const records = { ...(await readFormat2Records()), z: randomBytes(500_000).toString("base64") };
+  await page.evaluate((values) => sdk.writePlainRecords("full", values), records);
+  await page.evaluate(() => sdk.fillQuota());
+
+  const storage = await page.evaluateHandle(() => sdk.IndexedDbStorage.open("full"));
+
+  const countRecords = () => storage.evaluate(async (s) => (await s.readRange("a", "~")).length);
+  expect(await countRecords()).toBe(Object.keys(records).length);
+  expect(await storage.evaluate((opened) => opened.tryPurgeFiles())).toBe(false);
+  await devTools.send("Storage.overrideQuotaForOrigin", { origin });
+  await page.evaluate(() => sdk.deleteFiller());
+  await expect.poll(() => storage.evaluate((opened) => opened.tryPurgeFiles())).toBe(true);
+  expect(await countRecords()).toBe(Object.keys(records).length);
+});
+
+test.for([
+  { lostCopies: ["0"], expectedLabel: "order" },
+  { lostCopies: ["0", "1"], expectedLabel: "damaged" },
+])("has an entry $expectedLabel after losing copies $lostCopies of its key", async (values) => {
+  const page = await (await launchProfile()).openPage();
+  const parameters = ["keys", inject("cluster"), ROOT_ID] as const;
+
+  const labels = await page.evaluate(
+    async ([tabParameters, lostCopies]) => {
+      const earlier = (await sdk.openTab(...tabParameters)).device;
+      await earlier.transact((tx) => {
+        tx.setMetadata("order", "1");
+        tx.insert(tabParameters[2], "");
+      });
+      await earlier.close();
+      await sdk.deleteKeyCopies(lostCopies);
+      const { device } = await sdk.openTab(...tabParameters);
+      return device.getPendingTransactions().map(({ metadata }) => metadata.label);
+    },
+    [parameters, values.lostCopies] as const,
+  );
+
+  expect(labels).toEqual([values.expectedLabel]);
+});
