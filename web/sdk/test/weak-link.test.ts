@@ -8,6 +8,7 @@ import {
   createTree,
   insertRandomNodes,
   listNodes,
+  readField,
   syncDevice,
 } from "./fixtures.js";
 
@@ -42,6 +43,29 @@ test("uploads and downloads although the link cannot carry the resume token", as
     request.resumeToken.length > 8000 ? failRequest(send, request) : send();
 
   expect(await syncDevice(rep)).toEqual(["committed"]);
+});
+
+test("syncs 2,000 subscriptions over a link that carries 20 kB in each direction", async () => {
+  const { office, openRep, acme, path } = await createTree();
+  const names = Array.from({ length: 2000 }, (_, index) => `account-${index}`);
+  await commitTransaction(office, (tx) => names.forEach((name) => tx.insert(acme, name, {})));
+  const link = new FaultyLink();
+  const rep = await openRep(link);
+  link.fault = (send, request) =>
+    toBinary(SyncRequestSchema, request).length > 20_000
+      ? failRequest(send, request)
+      : cutReply(20_000)(send, request);
+  await rep.subscribe(names.map((name) => `${path}/acme/${name}`));
+  await syncDevice(rep);
+  await commitTransaction(office, (tx) =>
+    tx.set(tx.resolve(`${path}/acme/account-1999`), "phone", "2"),
+  );
+  link.requests.length = 0;
+  await syncDevice(rep);
+
+  expect(readField(rep, `${path}/acme/account-1999`, "phone")).toBe("2");
+  expect(link.requests).toHaveLength(1);
+  expect(link.requests.every((sent) => toBinary(SyncRequestSchema, sent).length < 500)).toBe(true);
 });
 
 test("downloads a value that is larger than what one connection carries", async () => {

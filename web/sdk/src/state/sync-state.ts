@@ -8,6 +8,7 @@ import {
 } from "../generated/nomadtree/v1/api_pb.js";
 import type { OutboxRecord } from "../generated/nomadtree/v1/erasure_pb.js";
 import type { RuleSet } from "../generated/nomadtree/v1/rules_pb.js";
+import type { Subscription } from "../generated/nomadtree/v1/tree_pb.js";
 import { NomadtreeError } from "../model/errors.js";
 import type { TransactionId } from "../model/ids.js";
 import { PROTOCOL_VERSION } from "../model/limits.js";
@@ -53,6 +54,10 @@ export class SyncState {
     private readonly local: LocalState,
     private readonly isAutomatic: boolean,
   ) {}
+
+  get scope(): Subscription[] {
+    return this.local.store.state.scope;
+  }
 
   get linkEstimate(): LinkEstimate {
     return this.local.store.state.link ?? create(LinkEstimateSchema);

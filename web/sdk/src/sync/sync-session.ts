@@ -27,6 +27,7 @@ import type { Failover } from "./failover.js";
 import { LinkEstimator } from "./link-estimator.js";
 import { SyncStream } from "./sync-stream.js";
 import { UnstoredUpload } from "./unstored-upload.js";
+import { selectForRegistration, ValueUploader } from "./value-uploader.js";
 
 /** A node ends a queued sync this long before its timeout, which is too short to queue again. */
 const QUEUE_TIMEOUT_DELAY_MILLIS = 2000;
@@ -40,6 +41,7 @@ export class SyncSession {
   /** The verdicts that this session received, in queue order. */
   readonly verdicts: Verdict[] = [];
   readonly #assembler = new ChunkAssembler();
+  readonly #values = new ValueUploader();
   readonly #link: LinkEstimator;
   #storedEstimate: LinkEstimate;
   #hasStartedResend = false;
@@ -88,12 +90,14 @@ export class SyncSession {
       return false;
     }
     if (this.#unstoredUpload) {
-      const body = encodeUpload(
+      const body = this.#encodeRequest(
         this.#unstoredUpload.selectNext(upload, this.#link.uploadBytes),
-        this.#oversizedId,
       );
       const uploadMillis = this.#link.getUploadMillis(body.length);
-      await this.#unstoredUpload.sendRequest({ ...call, uploadMillis }, body);
+      const missing = await this.#unstoredUpload.sendRequest({ ...call, uploadMillis }, body);
+      if (missing) {
+        await this.#continueValueUpload(missing, request);
+      }
       return false;
     }
     request.pageBytes = this.#link.pageBytes;
@@ -155,7 +159,9 @@ export class SyncSession {
   }
 
   async #registerStore(call: Call, { subscriptions }: api.SyncRequest): Promise<void> {
-    const request = create(api.RegisterRequestSchema, { subscriptions });
+    const request = create(api.RegisterRequestSchema, {
+      subscriptions: selectForRegistration(subscriptions),
+    });
     const body = toBinary(api.RegisterRequestSchema, request);
     const { homeKey } = await sendRequest(call, "/v1/register", body, api.RegisterResponseSchema);
     if (homeKey === 0n) {
@@ -165,15 +171,29 @@ export class SyncSession {
     this.failover.recordProgress();
   }
 
+  #encodeRequest(upload: Upload): Uint8Array {
+    const request = this.#values.compactRequest(upload.request, this.#link.uploadBytes);
+    return encodeUpload({ ...upload, request }, this.#oversizedId);
+  }
+
+  async #continueValueUpload(missing: api.MissingValue, request: api.SyncRequest): Promise<void> {
+    if (!this.#values.tryContinueUpload(missing, request, this.state.scope)) {
+      await this.state.restartDownload(false);
+    }
+    this.failover.recordProgress();
+    this.#link.recordProgress();
+  }
+
   /** Returns false if the request failed in a way that the next one continues from. */
   async #exchangeFrames(call: Call, upload: Upload, stream: SyncStream): Promise<boolean> {
-    const body = encodeUpload(upload, this.#oversizedId);
+    const body = this.#encodeRequest(upload);
     const uploadMillis = this.#link.getUploadMillis(body.length);
     const watch = watchForFailure({ ...call, uploadMillis });
     const syncCall = { ...call, uploadMillis, failureSignal: watch.signal };
     const startMillis = performance.now();
     const getElapsedMillis = () => performance.now() - startMillis;
     let lastFrame: api.SyncFrame | undefined;
+    let missing: api.MissingValue | undefined;
     try {
       for await (const frame of streamFrames(syncCall, "/v1/sync", body, api.SyncFrameSchema)) {
         if (!lastFrame) {
@@ -193,6 +213,13 @@ export class SyncSession {
           watch.stop();
         }
         syncCall.idleTimeoutMillis = call.idleTimeoutMillis + (frame.queued?.nextFrameMillis ?? 0);
+        if (kind.case === "missingValue") {
+          missing = kind.value;
+          continue;
+        }
+        if (kind.case !== "verdicts" && kind.case !== "error") {
+          this.#values.endUpload();
+        }
         const assembled = this.#assembler.processFrame(frame);
         if (!assembled) {
           this.failover.recordProgress();
@@ -200,6 +227,10 @@ export class SyncSession {
           this.failover.recordProgress();
           this.#link.recordProgress();
         }
+      }
+      if (missing) {
+        await this.#continueValueUpload(missing, upload.request);
+        return false;
       }
       if (!stream.hasEnded) {
         throw new LinkError("the reply has no end frame");
@@ -259,7 +290,8 @@ export class SyncSession {
     elapsedMillis: number,
   ): Promise<void> {
     const link = this.#link;
-    const isReducible = upload.entries.length > 0 || upload.request.resumeToken.length > 0;
+    const hasUpload = upload.entries.length > 0 || this.#values.isUploading;
+    const isReducible = hasUpload || upload.request.resumeToken.length > 0;
     if (error.isTimeout && link.isUploadLong(sentBytes, elapsedMillis)) {
       link.recordUploadTimeout(sentBytes, elapsedMillis);
     } else if (isReducible && link.recordDrop() && --this.#dropsUntilProbe <= 0) {
@@ -268,7 +300,7 @@ export class SyncSession {
       this.#dropsUntilProbe = this.#isReachable ? 1 : DROPS_PER_FAILED_PROBE;
       // With only the later probe, the end of an outage would look like a dropped upload.
       if (wasReachable && this.#isReachable) {
-        if (upload.entries.length > 0) {
+        if (hasUpload) {
           link.reduceUploads(sentBytes);
         } else {
           await this.#reducePages(upload.request);

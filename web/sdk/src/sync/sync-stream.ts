@@ -8,6 +8,7 @@ import { decodeRedirects } from "../wire/transaction-codec.js";
 import { decodeTransactionId } from "../wire/value-codec.js";
 import { decodeCommitted } from "../wire/verdict-codec.js";
 import { ServerError } from "./connection.js";
+import { expandScope } from "./value-uploader.js";
 
 /** On a full store, one write of verdicts must fit into `WRITE_BLOCK_COUNT` blocks of the reserve. */
 const MAX_WRITTEN_VERDICT_COUNT = 500;
@@ -136,7 +137,11 @@ export class SyncStream {
 
   async #applyDownload(end: SyncEnd): Promise<void> {
     try {
-      await this.state.applyDownload(this.#position, this.#chunks, end);
+      await this.state.applyDownload(
+        this.#position,
+        this.#chunks,
+        expandScope(end, this.upload.request.subscriptions),
+      );
     } catch (error) {
       if (error instanceof NomadtreeError && error.code !== "STORE_FAILED") {
         // Resuming would fail on the same staged chunks.

@@ -1,4 +1,4 @@
-import { SyncFrameSchema } from "../generated/nomadtree/v1/api_pb.js";
+import { SyncFrameSchema, type MissingValue } from "../generated/nomadtree/v1/api_pb.js";
 import type { Upload } from "../state/sync-state.js";
 import type { OutboxEntry } from "../store/outbox-entry.js";
 import { LinkError, ServerError, streamFrames, type Call } from "./connection.js";
@@ -28,16 +28,21 @@ export class UnstoredUpload {
     return { request: { ...request, skipDownload: true, resumeToken }, entries, isLast: false };
   }
 
-  async sendRequest(call: Call, body: Uint8Array): Promise<void> {
+  /** Returns the value that the cluster needs before it decides the entries, if there is one. */
+  async sendRequest(call: Call, body: Uint8Array): Promise<MissingValue | undefined> {
     const formerCount = this.entries.length;
     for await (const { kind } of streamFrames(call, "/v1/sync", body, SyncFrameSchema)) {
       if (kind.case === "error") {
         throw new ServerError(kind.value);
+      }
+      if (kind.case === "missingValue") {
+        return kind.value;
       }
       this.entries.splice(0, kind.case === "verdicts" ? kind.value.verdicts.length : 0);
     }
     if (this.entries.length === formerCount) {
       throw new LinkError("the reply has no verdict");
     }
+    return undefined;
   }
 }

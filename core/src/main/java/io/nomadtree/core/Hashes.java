@@ -1,5 +1,6 @@
 package io.nomadtree.core;
 
+import com.google.protobuf.ByteString;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 
@@ -13,6 +14,10 @@ public final class Hashes {
   /** Returns a number of {@code bitCount} bits, from 1 to 31, by Fibonacci hashing. */
   public static int getSlot(long key, int bitCount) {
     return (int) ((key * 0x9e3779b97f4a7c15L) >>> (Long.SIZE - bitCount));
+  }
+
+  public static ByteString computeSha256(ByteString content) {
+    return ByteString.copyFrom(createSha256().digest(content.toByteArray()));
   }
 
   public static MessageDigest createSha256() {

@@ -32,6 +32,9 @@ public final class Limits {
   /** Subscriptions plus their excluded paths. */
   public static final int MAX_SUBSCRIPTION_PATHS = 10_000;
 
+  /** A value that a sync request names by its digest. */
+  public static final int MAX_NAMED_VALUE_BYTES = 1 << 20;
+
   /** Applies to a request body before and after decompression. */
   public static final int MAX_REQUEST_BYTES = 32 << 20;
 

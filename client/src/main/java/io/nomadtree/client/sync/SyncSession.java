@@ -58,6 +58,7 @@ public final class SyncSession {
   private final Failover failover;
   private final List<Verdict> verdicts = new ArrayList<>();
   private final ChunkAssembler assembler = new ChunkAssembler();
+  private final ValueUploader values = new ValueUploader();
   private final ErasureExchange erasure;
   private LinkEstimator link = new LinkEstimator(LinkEstimate.getDefaultInstance());
   private @Nullable LinkEstimate storedEstimate;
@@ -105,7 +106,8 @@ public final class SyncSession {
       return new Request(
           call,
           RegisterRequest.newBuilder()
-              .addAllSubscriptions(deviceState.getSubscriptionsList())
+              .addAllSubscriptions(
+                  ValueUploader.selectForRegistration(deviceState.getSubscriptionsList()))
               .build());
     }
     if (requiredSequence < 0) {
@@ -132,9 +134,9 @@ public final class SyncSession {
       builder.setReceivedParts(assembler.beginRequest());
     }
     SyncRequest request = builder.build();
-    stream = new SyncStream(request, entries, state, verdicts::addAll);
-    return new Request(
-        call.withUploadMillis(link.getUploadMillis(request.getSerializedSize())), request);
+    SyncRequest sent = values.compactRequest(request, link.getUploadBytes());
+    stream = new SyncStream(request, sent, entries, state, verdicts::addAll);
+    return new Request(call.withUploadMillis(link.getUploadMillis(sent.getSerializedSize())), sent);
   }
 
   private @Nullable Request createErasureRequest(Call call) {
@@ -143,7 +145,7 @@ public final class SyncSession {
       isComplete = true;
       return null;
     }
-    stream = new SyncStream(request, List.of(), state, verdicts::addAll);
+    stream = new SyncStream(request, request, List.of(), state, verdicts::addAll);
     return new Request(
         call.withUploadMillis(link.getUploadMillis(request.getSerializedSize())), request);
   }
@@ -160,7 +162,19 @@ public final class SyncSession {
   public void onFrame(SyncFrame frame) {
     SyncStream current = Objects.requireNonNull(stream, "no sync request is in flight");
     if (!current.hasFrame()) {
-      link.recordReplyStart(current.request.getSerializedSize(), failover.getCallMillis());
+      link.recordReplyStart(current.sent.getSerializedSize(), failover.getCallMillis());
+    }
+    if (frame.hasMissingValue() && !current.hasEnded()) {
+      current.endEarly();
+      if (!values.tryContinueUpload(frame.getMissingValue(), current.request, state.getState())) {
+        state.restartDownload(/* keepsCursor= */ false);
+      }
+      failover.recordProgress();
+      link.recordProgress();
+      return;
+    }
+    if (!frame.hasVerdicts() && !frame.hasError()) {
+      values.endUpload();
     }
     SyncFrame assembled = assembler.processFrame(frame);
     if (assembled == null) {
@@ -259,14 +273,14 @@ public final class SyncSession {
   }
 
   private void recordDrop(Exception failure, SyncStream current) {
-    int sentBytes = current.request.getSerializedSize();
+    int sentBytes = current.sent.getSerializedSize();
     if (!current.hasFrame() && failure instanceof InterruptedIOException) {
       link.recordUploadTimeout(sentBytes, failover.getCallMillis());
     }
     if (current.isQueued()) {
       return;
     }
-    if (!current.hasAllVerdicts()) {
+    if (!current.hasAllVerdicts() || (current.sent.hasPiece() && !current.hasFrame())) {
       link.recordUploadDrop(sentBytes);
     } else if (!current.request.getSkipDownload()
         && link.recordDownloadDrop(current.request.getResumeToken().size())) {
@@ -279,7 +293,7 @@ public final class SyncSession {
     if (error.getCode() != ErrorCode.LIMIT_EXCEEDED || current.hasFrame()) {
       return false;
     }
-    int requestBytes = current.request.getSerializedSize();
+    int requestBytes = current.sent.getSerializedSize();
     List<Transaction> sent = current.request.getTransactionsList();
     if (sent.size() == 1
         && sent.get(0).getSerializedSize() > Math.max(MIN_OMITTED_BYTES, requestBytes / 2)) {

@@ -6,6 +6,7 @@ import io.nomadtree.client.state.SyncState;
 import io.nomadtree.client.store.OutboxEntry;
 import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.core.TransactionIds;
+import io.nomadtree.core.codec.SubscriptionLists;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.SyncEnd;
 import io.nomadtree.protocol.SyncFrame;
@@ -26,6 +27,10 @@ final class SyncStream {
   private static final long QUEUE_TIMEOUT_DELAY_MILLIS = 2000;
 
   final SyncRequest request;
+
+  /** {@link #request} with digests in place of its large values. */
+  final SyncRequest sent;
+
   private final List<OutboxEntry> entries;
   private final SyncState state;
   private final Consumer<List<Verdict>> verdictConsumer;
@@ -38,10 +43,12 @@ final class SyncStream {
 
   SyncStream(
       SyncRequest request,
+      SyncRequest sent,
       List<OutboxEntry> entries,
       SyncState state,
       Consumer<List<Verdict>> verdictConsumer) {
     this.request = request;
+    this.sent = sent;
     this.entries = entries;
     this.state = state;
     this.verdictConsumer = verdictConsumer;
@@ -50,6 +57,11 @@ final class SyncStream {
 
   boolean hasEnded() {
     return hasEnded;
+  }
+
+  /** Ends a reply that has no download, because the cluster lacks a value. */
+  void endEarly() {
+    hasEnded = true;
   }
 
   boolean hasFrame() {
@@ -158,9 +170,24 @@ final class SyncStream {
     }
   }
 
+  private SyncEnd expandScope(SyncEnd end) {
+    if (sent.getSubscriptionsDigest().isEmpty()) {
+      return end;
+    }
+    if (!end.hasOmittedSubscriptions()) {
+      throw new NomadtreeException(
+          ErrorCode.UNSUPPORTED_VERSION,
+          "the node has ignored subscriptions_digest; upgrade the cluster to 0.4.0");
+    }
+    return end.toBuilder()
+        .clearScope()
+        .addAllScope(SubscriptionLists.decodeScope(request.getSubscriptionsList(), end))
+        .build();
+  }
+
   private void applyDownload(SyncEnd end) {
     try {
-      state.applyDownload(request.getCursor(), resumeToken, chunks, end);
+      state.applyDownload(request.getCursor(), resumeToken, chunks, expandScope(end));
     } catch (NomadtreeException e) {
       // Resuming would fail on the same staged chunks.
       state.restartDownload(true);

@@ -92,6 +92,11 @@ final class FrameStream implements FrameSink {
     return CompletableFuture.completedFuture(null).thenCompose(_ -> permits.beginDownload());
   }
 
+  @Override
+  public void reserveMemory(long byteCount) {
+    permits.reserveMemory(byteCount);
+  }
+
   /** In JSON, one chunk at a time is also held as text. */
   @Override
   public boolean tryReserveChunks(List<ByteString> chunks) {

@@ -67,7 +67,10 @@ final class SyncPermits {
   @Nullable CompletableFuture<Void> beginUpload(
       SyncInput input, NodeService service, int bodyBytes) {
     SyncRequest request = input.request();
-    boolean isFirstSync = request.getCursor().isEmpty() && !request.getSkipDownload();
+    boolean isFirstSync =
+        request.getCursor().isEmpty()
+            && request.getCursorDigest().isEmpty()
+            && !request.getSkipDownload();
     pageClass = isFirstSync ? SyncClass.FIRST_SYNC_PAGE : SyncClass.PAGE;
     int homeShardId = service.getShardId(request.getHomeKey());
     SyncClass.Kind kind =
@@ -107,6 +110,10 @@ final class SyncPermits {
   /** Completes when the next page can be computed. */
   CompletableFuture<Void> beginPage() {
     return waitForGrant(requestWorkPermit(pageClass), Long.MAX_VALUE);
+  }
+
+  void reserveMemory(long byteCount) {
+    ticket.reserveMemory(byteCount);
   }
 
   boolean tryReserveBuffer(long byteCount) {

@@ -49,7 +49,7 @@ record Anchors(List<Entry> entries, ByteString serialized) {
       switch (input.getNumber()) {
         case PARENT_NUMBER_FIELD -> parentIndex = (int) input.getScalar() - 1;
         case NAME_FIELD -> name = input.getBytes();
-        case SCOPE_FIELD -> scope = ScopeCodec.read(input);
+        case SCOPE_FIELD -> scope = ScopeCodec.INLINE.read(input);
         default -> {
           NodeId node = input.getLength() == 0 ? null : input.getNodeId();
           entries.add(new Entry(parentIndex, name, node, scope));
@@ -75,7 +75,7 @@ record Anchors(List<Entry> entries, ByteString serialized) {
       int number,
       Map<Position, NodeId> nodesByPosition) {
     if (node == null || scope.carriesFields()) {
-      ScopeCodec.write(output, SCOPE_FIELD, scope);
+      ScopeCodec.INLINE.write(output, SCOPE_FIELD, scope);
       output.addField(NODE_FIELD, node == null ? ByteString.EMPTY : node.toBytes());
       return number;
     }

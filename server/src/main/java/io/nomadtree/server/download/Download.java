@@ -65,6 +65,7 @@ public final class Download {
   private final DownloadRequest request;
   private final ShardClocks clocks;
   private final PathResolution paths;
+  private final DownloadTokens tokens;
 
   /** The first tasks for an unchanged scope, or none. Nobody modifies the list. */
   private final List<ScanTask> initialTasks;
@@ -83,6 +84,7 @@ public final class Download {
   private long unsentByteCount;
   private int pageBytes;
   private Predicate<List<ByteString>> chunkReserver = _ -> true;
+  private boolean usesAnchors;
   private boolean canRestart;
   private boolean needsRestart;
   private boolean hasScanned;
@@ -91,24 +93,30 @@ public final class Download {
    * Validates the request, and throws if its subscriptions or its resume token are unusable.
    *
    * @param grants the serialized grants of {@code principal}
-   * @param cursor the result of {@link #verifyCursor}
+   * @param values after {@link NamedValues#loadScopes}
+   * @param verifiedCursor the result of {@link #verifyCursor}
    */
   public Download(
       ReadServices services,
       Principal principal,
       ByteString grants,
       SyncRequest syncRequest,
-      @Nullable CursorState cursor) {
+      NamedValues values,
+      @Nullable CursorState verifiedCursor) {
+    this.services = services;
+    request =
+        new DownloadRequest(
+            services.signer(), principal, grants, syncRequest, values, verifiedCursor);
+    tokens = new DownloadTokens(services.signer(), request, values);
+    cursor = request.cursor;
     // A sync without the home shard has no pending work, so no lower base.
     pin = cursor == null ? 0 : cursor.getWatermark();
-    this.services = services;
-    this.cursor = cursor;
-    request = new DownloadRequest(services.signer(), principal, grants, syncRequest, cursor);
+    usesAnchors = request.anchors != null;
     pageBytes = request.pageBytes;
     clocks = new ShardClocks(services.clock());
     paths = new PathResolution(request);
     ResumeState resumed = request.resumed;
-    initialTasks = resumed == null && request.anchors != null ? planDelta() : List.of();
+    initialTasks = resumed == null && usesAnchors ? planDelta() : List.of();
     tasks = new ArrayDeque<>(initialTasks.size());
     if (cursor != null) {
       services.clock().observeCursor(cursor);
@@ -118,15 +126,14 @@ public final class Download {
     }
   }
 
-  /** Returns null if {@code request} has no cursor. Throws if this cluster did not issue it. */
-  public static @Nullable CursorState verifyCursor(ReadServices services, SyncRequest request) {
-    if (request.getCursor().isEmpty()) {
+  /** Returns null if {@code signed} is empty. Throws if this cluster did not issue it. */
+  public static @Nullable CursorState verifyCursor(
+      ReadServices services, SyncRequest request, ByteString signed) {
+    if (signed.isEmpty()) {
       return null;
     }
     CursorState cursor =
-        services
-            .signer()
-            .verify(TokenSigner.Purpose.CURSOR, request.getCursor(), CursorState.parser());
+        services.signer().verify(TokenSigner.Purpose.CURSOR, signed, CursorState.parser());
     // A restored cluster can have other shards, and can have lost the record of the pin.
     return request.getEpoch() == 0 || request.getEpoch() == cursor.getEpoch()
         ? cursor
@@ -201,7 +208,7 @@ public final class Download {
       epochs.checkCursor(resumed.getTarget());
       from = resumed.getFrom();
       watermark = resumed.getTarget().getWatermark();
-      tasks.addAll(ScanTask.decode(resumed.getTasks()));
+      tasks.addAll(tokens.decodeTasks(resumed));
       resumed.getTarget().getShardIdsList().forEach(readShardIds::set);
       return CompletableFuture.completedFuture(null);
     }
@@ -229,7 +236,7 @@ public final class Download {
   private CompletableFuture<?> probeExpectedShards() {
     if (probes == null) {
       probes =
-          cursor != null && request.anchors != null
+          cursor != null && usesAnchors
               ? clocks.probe(listKnownShardIds(cursor))
               : ShardDiscovery.findShardIds(services, request.subject, request.buildScope())
                   .thenCompose(clocks::probe);
@@ -259,7 +266,7 @@ public final class Download {
     unsentFrames.clear();
     unsentByteCount = 0;
     from = cursor == null ? 0 : cursor.getWatermark();
-    if (cursor != null && request.anchors != null) {
+    if (cursor != null && usesAnchors) {
       tasks.addAll(planDelta());
       if (pageBytes < DownloadRequest.MAX_PAGE_BYTES) {
         moveChecksToFront();
@@ -284,6 +291,14 @@ public final class Download {
     }
     // On a weak link, the resume tokens of empty pages would keep a download from ever ending.
     if (unsentByteCount >= (unsentFrames.isEmpty() ? DownloadRequest.MAX_PAGE_BYTES : pageBytes)) {
+      // The anchors yield all their tasks at once, whereas a walk yields a page of them at a time.
+      if (canRestart && usesAnchors && request.hasCompactTokens) {
+        usesAnchors = false;
+        probes = null;
+        return probeExpectedShards()
+            .thenRunAsync(this::restart, services.executor())
+            .thenApply(_ -> true);
+      }
       // Before the first page, everything that could cause a restart has to be known.
       if (canRestart && probes == null) {
         return probeExpectedShards().thenApplyAsync(_ -> true, services.executor());
@@ -400,7 +415,7 @@ public final class Download {
     }
     if (error.getCode() == ErrorCode.HISTORY_PRUNED) {
       cursor = null;
-    } else if (request.anchors != null && Futures.isShardUnavailable(error)) {
+    } else if (usesAnchors && Futures.isShardUnavailable(error)) {
       clocks.addError(shardId, error);
     } else {
       throw error;
@@ -436,16 +451,8 @@ public final class Download {
   }
 
   private CompletableFuture<Void> sendPage(Function<SyncFrame, CompletableFuture<Void>> sink) {
-    ResumeState state =
-        ResumeState.newBuilder()
-            .setFrom(from)
-            .setTarget(createCursor().clearScope().addAllScope(request.subscriptions))
-            .setTasks(ScanTask.encode(tasks))
-            .build();
-    return flush(
-        SyncFrame.newBuilder()
-            .setResumeToken(services.signer().sign(TokenSigner.Purpose.RESUME_TOKEN, state)),
-        sink);
+    ByteString token = tokens.createResumeToken(from, createCursor(), paths::serialize, tasks);
+    return flush(SyncFrame.newBuilder().setResumeToken(token), sink);
   }
 
   /** A scan logs a ceiling above the watermark, but an empty scope has no scan. */
@@ -457,9 +464,7 @@ public final class Download {
 
   private CompletableFuture<Void> sendEnd(
       SyncEnd.Builder end, Function<SyncFrame, CompletableFuture<Void>> sink) {
-    end.setWatermark(watermark)
-        .setCursor(services.signer().sign(TokenSigner.Purpose.CURSOR, createCursor().build()))
-        .addAllScope(request.subscriptions);
+    tokens.completeEnd(end.setWatermark(watermark), createCursor(), paths.serialize());
     Timeline timeline = services.clock().getTime().getTimeline();
     if (timeline.getVersion() > 0) {
       end.setTimeCorrections(timeline.toMessage());
@@ -469,12 +474,11 @@ public final class Download {
 
   private CursorState.Builder createCursor() {
     CursorState.Builder next =
-        request
-            .createCursor()
+        CursorState.newBuilder()
+            .setRegistration(request.registration)
             .setEpoch(epochs.getCurrent())
             .setWatermark(watermark)
-            .setPin(pin < watermark ? pin : 0)
-            .setAnchors(paths.serialize());
+            .setPin(pin < watermark ? pin : 0);
     for (int id = readShardIds.nextSetBit(0); id >= 0; id = readShardIds.nextSetBit(id + 1)) {
       next.addShardIds(id);
     }

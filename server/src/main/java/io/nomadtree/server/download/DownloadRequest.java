@@ -33,31 +33,43 @@ final class DownloadRequest {
   final @Nullable CursorState cursor;
   final @Nullable ResumeState resumed;
 
-  /** The readable part of the subscriptions. */
+  /** Whether the request has only the digest of {@link #requested}. */
+  final boolean hasNamedSubscriptions;
+
+  /** Whether the resume tokens hold neither scopes nor anchors, because those can be large. */
+  final boolean hasCompactTokens;
+
+  final List<Subscription> requested;
+
+  /** The readable part of the subscriptions, which a resume token can replace. */
   final List<Subscription> subscriptions;
 
   /** Those of the cursor, or null unless it has exactly the requested scope. */
   final @Nullable Anchors anchors;
 
-  private final @Nullable Scope scope;
-  private final boolean isNarrowed;
+  final boolean isNarrowed;
 
-  /** Empty in a resumed download, whose subscriptions are not those of the request. */
-  private final ByteString digest;
+  /** Empty in a resumed download, whose subscriptions need not be those of the request. */
+  final ByteString digest;
+
+  private final @Nullable Scope scope;
 
   /**
    * Throws if the subscriptions or the resume token are unusable.
    *
    * @param grants the serialized grants of {@code principal}
-   * @param cursor the verified cursor of {@code request}
+   * @param verifiedCursor that of {@code request}
    */
   DownloadRequest(
       TokenSigner signer,
       Principal principal,
       ByteString grants,
       SyncRequest request,
-      @Nullable CursorState cursor) {
-    this.cursor = cursor;
+      NamedValues values,
+      @Nullable CursorState verifiedCursor) {
+    requested = values.getSubscriptions();
+    cursor = values.expandCursor(verifiedCursor);
+    hasNamedSubscriptions = !request.getSubscriptionsDigest().isEmpty();
     subject = principal.subject();
     homeKey = request.getHomeKey();
     registration = Grants.hashRegistration(subject, homeKey, grants);
@@ -72,9 +84,11 @@ final class DownloadRequest {
             ? null
             : signer.verify(
                 TokenSigner.Purpose.RESUME_TOKEN, request.getResumeToken(), ResumeState.parser());
-    List<Subscription> requested =
-        resumed == null ? request.getSubscriptionsList() : resumed.getTarget().getScopeList();
-    digest = resumed == null ? computeDigest(grants, requested) : ByteString.EMPTY;
+    hasCompactTokens =
+        resumed != null
+            ? !resumed.getScopesDigest().isEmpty()
+            : hasNamedSubscriptions || (cursor != null && !cursor.getScopeDigest().isEmpty());
+    digest = resumed == null ? computeDigest(grants, request) : ByteString.EMPTY;
     if (resumed == null && cursor != null && cursor.getRequestDigest().equals(digest)) {
       isNarrowed = cursor.getIsNarrowed();
       subscriptions = isNarrowed ? cursor.getScopeList() : requested;
@@ -82,10 +96,13 @@ final class DownloadRequest {
       scope = null;
       return;
     }
-    Scope requestedScope = Scope.of(requested);
-    subscriptions = Grants.of(principal).narrow(requested);
-    isNarrowed = !subscriptions.equals(requested);
-    if (resumed != null && isNarrowed) {
+    boolean hasScopeOfToken = resumed != null && !hasCompactTokens;
+    List<Subscription> selected =
+        resumed != null && hasScopeOfToken ? resumed.getTarget().getScopeList() : requested;
+    Scope requestedScope = Scope.of(selected);
+    subscriptions = Grants.of(principal).narrow(selected);
+    isNarrowed = !subscriptions.equals(selected);
+    if (hasScopeOfToken && isNarrowed) {
       throw new NomadtreeException(
           ErrorCode.CURSOR_INVALID, "the resume token covers more than the current grants");
     }
@@ -96,16 +113,20 @@ final class DownloadRequest {
             : null;
   }
 
-  private static ByteString computeDigest(ByteString grants, List<Subscription> subscriptions) {
+  private static ByteString computeDigest(ByteString grants, SyncRequest request) {
     MessageDigest digest = Hashes.createSha256();
     digest.update(ByteBuffer.allocate(Integer.BYTES).putInt(grants.size()).array());
     digest.update(grants.toByteArray());
     return UnsafeByteOperations.unsafeWrap(
         digest.digest(
-            SyncRequest.newBuilder().addAllSubscriptions(subscriptions).build().toByteArray()));
+            SyncRequest.newBuilder()
+                .addAllSubscriptions(request.getSubscriptionsList())
+                .setSubscriptionsDigest(request.getSubscriptionsDigest())
+                .build()
+                .toByteArray()));
   }
 
-  /** Returns the scope that the device carries. A cursor of release 0.1 has no anchors. */
+  /** Returns the scope that the device carries. A cursor need not have anchors. */
   static Scope buildScope(CursorState cursor) {
     return cursor.getAnchors().isEmpty()
         ? Scope.of(cursor.getScopeList())
@@ -115,12 +136,5 @@ final class DownloadRequest {
   /** Returns the scope of {@link #subscriptions}. */
   Scope buildScope() {
     return scope != null ? scope : Objects.requireNonNull(anchors).buildScope(0);
-  }
-
-  /** Returns a cursor that has what identifies this request. */
-  CursorState.Builder createCursor() {
-    CursorState.Builder next =
-        CursorState.newBuilder().setRegistration(registration).setRequestDigest(digest);
-    return isNarrowed ? next.setIsNarrowed(true).addAllScope(subscriptions) : next;
   }
 }

@@ -78,8 +78,14 @@ final class PathResolution {
     }
   }
 
-  /** Until the download's last task has run, names can be missing. */
+  /**
+   * Until the download's last task has run, names can be missing. The result is empty if the names
+   * that earlier requests resolved are unknown.
+   */
   ByteString serialize() {
+    if (request.resumed != null && request.hasCompactTokens) {
+      return ByteString.EMPTY;
+    }
     return nodesByPosition == null
         ? Objects.requireNonNull(request.anchors).serialized()
         : Anchors.serialize(request.buildScope(), nodesByPosition);

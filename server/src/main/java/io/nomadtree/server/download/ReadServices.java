@@ -13,11 +13,12 @@ public record ReadServices(
     ClusterClock clock,
     TokenSigner signer,
     PageCache pages,
+    ValueCache values,
     Executor executor,
     MemoryBudget memory) {
 
   ReadServices withRouter(ShardRouter other) {
-    return new ReadServices(other, clock, signer, pages, executor, memory);
+    return new ReadServices(other, clock, signer, pages, values, executor, memory);
   }
 
   /** Runs {@code read} as in {@link MemoryBudget#runRestartable}. */

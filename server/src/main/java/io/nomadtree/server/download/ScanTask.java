@@ -124,6 +124,10 @@ record ScanTask(
   }
 
   static ByteString encode(Collection<ScanTask> tasks) {
+    return encode(tasks, ScopeCodec.INLINE);
+  }
+
+  static ByteString encode(Collection<ScanTask> tasks, ScopeCodec scopes) {
     WireWriter output = new WireWriter((NodeId.BYTE_COUNT + 8) * tasks.size());
     ScanTask last = null;
     for (ScanTask task : tasks) {
@@ -133,11 +137,11 @@ record ScanTask(
       if (last == null
           || !task.scope.equals(last.scope)
           || !Objects.equals(task.previous, last.previous)) {
-        ScopeCodec.write(output, SCOPE_FIELD, task.scope);
+        scopes.write(output, SCOPE_FIELD, task.scope);
         if (task.scope.equals(task.previous)) {
           output.addVarint(HAS_SAME_PREVIOUS_SCOPE_FIELD, 1);
         } else if (task.previous != null) {
-          ScopeCodec.write(output, PREVIOUS_SCOPE_FIELD, task.previous);
+          scopes.write(output, PREVIOUS_SCOPE_FIELD, task.previous);
         }
       }
       if (task.position != null) {
@@ -150,6 +154,10 @@ record ScanTask(
   }
 
   static List<ScanTask> decode(ByteString encoded) {
+    return decode(encoded, ScopeCodec.INLINE);
+  }
+
+  static List<ScanTask> decode(ByteString encoded, ScopeCodec scopes) {
     List<ScanTask> tasks = new ArrayList<>(encoded.size() / NodeId.BYTE_COUNT);
     Kind kind = Kind.WALK;
     Scope scope = Scope.STUB;
@@ -159,10 +167,10 @@ record ScanTask(
       switch (input.getNumber()) {
         case KIND_FIELD -> kind = KINDS.get((int) input.getScalar());
         case SCOPE_FIELD -> {
-          scope = ScopeCodec.read(input);
+          scope = scopes.read(input);
           previous = null;
         }
-        case PREVIOUS_SCOPE_FIELD -> previous = ScopeCodec.read(input);
+        case PREVIOUS_SCOPE_FIELD -> previous = scopes.read(input);
         case HAS_SAME_PREVIOUS_SCOPE_FIELD -> previous = scope;
         // A copy, because a cache can keep the task.
         case POSITION_FIELD -> position = ByteString.copyFrom(input.getBytes().toByteArray());

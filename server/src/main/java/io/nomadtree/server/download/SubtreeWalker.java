@@ -13,14 +13,11 @@ import io.nomadtree.server.tree.Header;
 import io.nomadtree.server.tree.NodeReader;
 import io.nomadtree.server.tree.TreeReader;
 import java.util.ArrayDeque;
-import java.util.Arrays;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.Iterator;
-import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -196,16 +193,11 @@ final class SubtreeWalker {
       stack.push(new Frame(task, reader.getEdges().iterate(task.node(), since, to, position)));
       return;
     }
-    Set<String> names = new TreeSet<>(task.scope().namedChildren().keySet());
+    Set<String> names = new HashSet<>(task.scope().namedChildren().keySet());
     names.addAll(Objects.requireNonNullElse(task.previous(), Scope.STUB).namedChildren().keySet());
-    NavigableMap<byte[], Edge> edges = new TreeMap<>(Arrays::compareUnsigned);
-    for (String name : names) {
-      reader
-          .getEdges()
-          .find(task.node(), name, since, to)
-          .forEach(edge -> edges.put(edge.getPosition(), edge));
-    }
-    stack.push(new Frame(task, edges.tailMap(position, false).values().iterator()));
+    stack.push(
+        new Frame(
+            task, new NamedEdges(reader.getEdges(), task.node(), names, since, to, position)));
   }
 
   /** In a snapshot read, a node that follows a task in pre-order has to become a task too. */

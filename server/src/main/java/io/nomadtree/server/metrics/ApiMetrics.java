@@ -109,7 +109,7 @@ public final class ApiMetrics {
     public void recordFrame(SyncFrame frame) {
       if (frame.hasChunk()) {
         downloadBytes.inc(frame.getChunk().size());
-      } else if (frame.hasEnd()) {
+      } else if (frame.hasEnd() || frame.hasMissingValue()) {
         hasEndFrame = true;
       } else if (frame.getVerdicts().getVerdictsCount() > 0) {
         verdictLatencyNanos = System.nanoTime() - startNanos;

@@ -106,7 +106,11 @@ final class RpcEndpoint {
   }
 
   private static Transport.Channel selectChannel(ShardRequest request) {
-    boolean isBulk = request.hasScan() || request.hasReadPage() || request.hasFind();
+    boolean isBulk =
+        request.hasScan()
+            || request.hasReadPage()
+            || request.hasCachedValues()
+            || request.hasFind();
     return isBulk ? Transport.Channel.BULK : Transport.Channel.COMMIT;
   }
 

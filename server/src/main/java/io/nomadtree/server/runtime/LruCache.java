@@ -25,6 +25,10 @@ public final class LruCache<K, V> {
     return slot == null ? null : slot.value;
   }
 
+  public synchronized long getByteCount() {
+    return totalBytes;
+  }
+
   public synchronized void clear() {
     slots.clear();
     totalBytes = 0;

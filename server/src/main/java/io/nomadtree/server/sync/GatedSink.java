@@ -20,6 +20,11 @@ record GatedSink(NodeService.FrameSink sink, ArchiveGate gate) implements NodeSe
   }
 
   @Override
+  public void reserveMemory(long byteCount) {
+    sink.reserveMemory(byteCount);
+  }
+
+  @Override
   public boolean tryReserveChunks(List<ByteString> chunks) {
     return sink.tryReserveChunks(chunks);
   }

@@ -41,7 +41,7 @@ final class KeepAliveSink implements NodeService.FrameSink {
 
   @Override
   public synchronized CompletableFuture<Void> send(SyncFrame frame) {
-    if (frame.hasEnd()) {
+    if (frame.hasEnd() || frame.hasMissingValue()) {
       close();
     }
     lastSend = lastSend.thenCompose(_ -> sink.send(frame));
@@ -60,6 +60,11 @@ final class KeepAliveSink implements NodeService.FrameSink {
   public synchronized CompletableFuture<Void> beginDownload() {
     lastSend = lastSend.thenCompose(_ -> sink.beginDownload());
     return lastSend;
+  }
+
+  @Override
+  public void reserveMemory(long byteCount) {
+    sink.reserveMemory(byteCount);
   }
 
   @Override

@@ -38,6 +38,7 @@ import io.nomadtree.server.download.ReadServices;
 import io.nomadtree.server.download.SnapshotRead;
 import io.nomadtree.server.download.StepCache;
 import io.nomadtree.server.download.TokenSigner;
+import io.nomadtree.server.download.ValueCache;
 import io.nomadtree.server.erasure.ErasureCalls;
 import io.nomadtree.server.erasure.ErasureService;
 import io.nomadtree.server.erasure.NodePurger;
@@ -102,6 +103,7 @@ public final class NodeCore implements NodeService {
             new ClusterClock(router, environment, time),
             new TokenSigner(clusterKey),
             pages,
+            new ValueCache(downloadCacheBytes / 4),
             environment.getCommitPool(),
             new MemoryBudget("reads", settings.evaluationBytes() / 2));
     notices = new Notices(nodeId, router, environment, node.transport());
@@ -142,6 +144,7 @@ public final class NodeCore implements NodeService {
             new MemoryBudget("reads of shards", settings.evaluationBytes() / 2),
             new MemoryBudget("uploads to the archive", settings.evaluationBytes() / 2),
             steps,
+            services.values(),
             new TreeCaches(
                 settings.cacheBytes() - downloadCacheBytes,
                 settings.evaluationBytes() / 2,

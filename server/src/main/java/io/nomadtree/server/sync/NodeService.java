@@ -39,6 +39,9 @@ public interface NodeService {
       return true;
     }
 
+    /** Counts {@code byteCount} as the request's heap, or throws {@code OVERLOADED}. */
+    default void reserveMemory(long byteCount) {}
+
     /** Call it after the last verdict. It completes once the download is admitted. */
     default CompletableFuture<Void> beginDownload() {
       return CompletableFuture.completedFuture(null);

@@ -20,6 +20,7 @@ import io.nomadtree.server.download.ClusterClock;
 import io.nomadtree.server.download.ErasedNames;
 import io.nomadtree.server.download.ScanService;
 import io.nomadtree.server.download.StepCache;
+import io.nomadtree.server.download.ValueCache;
 import io.nomadtree.server.erasure.ErasureService;
 import io.nomadtree.server.index.IndexService;
 import io.nomadtree.server.inspection.InspectionService;
@@ -76,6 +77,7 @@ final class ShardLeader {
       MemoryBudget readMemory,
       MemoryBudget archiveMemory,
       StepCache stepCache,
+      ValueCache values,
       TreeCaches treeCaches,
       RetentionPolicy retention,
       boolean isRestoreTarget,
@@ -89,6 +91,7 @@ final class ShardLeader {
   private final Coordinator coordinator;
   private final LeaseService leases;
   private final ScanService scans;
+  private final ValueCache values;
   private final DeviceRegistry devices;
   private final Pruner pruner;
   private final LayoutMigration layoutMigration;
@@ -107,6 +110,7 @@ final class ShardLeader {
     this.leadership = leadership;
     layoutMigration = new LayoutMigration(leadership);
     readMemory = shared.readMemory;
+    values = shared.values;
     ShardRouter router = shared.router;
     participant = new Participant(leadership, router);
     coordinator =
@@ -371,6 +375,11 @@ final class ShardLeader {
       case READ_PAGE ->
           CompletableFuture.completedFuture(
               response.setPage(scans.findPage(request.getReadPage())).build());
+      case CACHED_VALUES ->
+          CompletableFuture.supplyAsync(
+              () ->
+                  response.setCachedValues(values.handleRequest(request.getCachedValues())).build(),
+              leadership.getEnvironment().getBulkPool());
       case LEASE ->
           leases
               .handleRequest(request.getLease())

@@ -18,6 +18,8 @@ import io.nomadtree.server.auth.Principal;
 import io.nomadtree.server.commit.DecisionListeners;
 import io.nomadtree.server.download.ClusterClock;
 import io.nomadtree.server.download.Download;
+import io.nomadtree.server.download.MissingValueException;
+import io.nomadtree.server.download.NamedValues;
 import io.nomadtree.server.download.ReadServices;
 import io.nomadtree.server.proto.CursorState;
 import io.nomadtree.server.proto.ShardRequest;
@@ -123,7 +125,23 @@ final class Sync {
   }
 
   private CompletableFuture<Void> runSteps() {
-    prepareDownload();
+    NamedValues values =
+        new NamedValues(services, principal.subject(), request, sink::reserveMemory);
+    // The cursor also proves the store's pin and grants to the upload.
+    return values
+        .loadCursor()
+        .thenCompose(signedCursor -> prepareDownload(values, signedCursor))
+        .thenCompose(_ -> uploadAndDownload())
+        .exceptionallyCompose(
+            failure -> {
+              NomadtreeException error = Futures.toError(failure);
+              return error instanceof MissingValueException missing
+                  ? sink.send(missing.toFrame())
+                  : CompletableFuture.failedFuture(error);
+            });
+  }
+
+  private CompletableFuture<Void> uploadAndDownload() {
     long highestTimestamp = Math.max(request.getMinimumWatermark(), request.getOldestBase());
     for (SyncInput.SerializedTransaction transaction : transactions) {
       highestTimestamp = Math.max(highestTimestamp, transaction.base());
@@ -142,19 +160,30 @@ final class Sync {
         .thenCompose(_ -> runDownload());
   }
 
-  private void prepareDownload() {
-    try {
-      CursorState verified = Download.verifyCursor(services, request);
-      cursor = Objects.requireNonNullElse(verified, cursor);
-      if (!request.getSkipDownload()) {
-        download = new Download(services, principal, grants, request, verified);
-        if (transactions.isEmpty()) {
-          download.startProbes();
-        }
-      }
-    } catch (NomadtreeException e) {
-      downloadError = e;
+  private CompletableFuture<Void> prepareDownload(NamedValues values, ByteString signedCursor) {
+    return Futures.composeOn(Runnable::run, () -> createDownload(values, signedCursor))
+        .exceptionally(
+            failure -> {
+              downloadError = Futures.toError(failure);
+              return null;
+            });
+  }
+
+  private CompletableFuture<Void> createDownload(NamedValues values, ByteString signedCursor) {
+    CursorState verified = Download.verifyCursor(services, request, signedCursor);
+    cursor = Objects.requireNonNullElse(verified, cursor);
+    if (request.getSkipDownload()) {
+      return CompletableFuture.completedFuture(null);
     }
+    return values
+        .loadScopes(cursor)
+        .thenRun(
+            () -> {
+              download = new Download(services, principal, grants, request, values, verified);
+              if (transactions.isEmpty()) {
+                download.startProbes();
+              }
+            });
   }
 
   /**

@@ -45,6 +45,7 @@ final class ScanClientTest {
                       new ClusterClock(router, process, new ClusterTime(process)),
                       new TokenSigner(new byte[32]),
                       new PageCache(1 << 20),
+                      new ValueCache(0),
                       Runnable::run,
                       new MemoryBudget("reads", 1 << 20));
               client =

@@ -173,6 +173,11 @@ public final class RandomTransactions {
       }
       subscriptions.add(subscription.build());
     }
+    // With this path, which does not exist, the SDK sends only the digest of the subscriptions.
+    if (subscriptions.size() == 2) {
+      subscriptions.add(
+          Subscription.newBuilder().setPath(("/" + "x".repeat(250)).repeat(9)).build());
+    }
     return subscriptions;
   }
 

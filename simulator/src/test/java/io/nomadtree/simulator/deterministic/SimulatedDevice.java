@@ -115,6 +115,11 @@ final class SimulatedDevice {
         };
   }
 
+  /** Sends all later requests with at most this page size. */
+  void setPageBytes(int pageBytes) {
+    convertRequest = request -> request.toBuilder().setPageBytes(pageBytes).build();
+  }
+
   private void openDevice() {
     device = Device.open(store, options);
     device.addChangeListener(

@@ -2,6 +2,7 @@ package io.nomadtree.simulator.deterministic;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.Message;
 import io.nomadtree.client.Device;
 import io.nomadtree.client.store.MemoryStore;
 import io.nomadtree.core.NodeId;
@@ -23,6 +24,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
 /**
@@ -38,6 +40,7 @@ final class SyncMonitor {
   /** The chunks of the current download, whose watermark only the end frame tells. */
   private final List<Changes> downloadedChanges = new ArrayList<>();
 
+  private Consumer<Message> messageListener = _ -> {};
   private SyncEnd lastEnd;
   private SyncRequest request;
   private boolean canLosePin;
@@ -89,7 +92,13 @@ final class SyncMonitor {
     idsBeforeRevocation = pending.stream().map(Transaction::getId).collect(Collectors.toSet());
   }
 
+  /** Passes each later request and frame to {@code listener}. */
+  void setMessageListener(Consumer<Message> listener) {
+    messageListener = listener;
+  }
+
   void onRequest(SyncRequest sent) {
+    messageListener.accept(sent);
     request = sent;
     isRequestRevoked = idsBeforeRevocation != null;
     recorder.recordRequest(sent);
@@ -100,10 +109,13 @@ final class SyncMonitor {
 
   /** Call it before the session gets the frame. */
   void onFrame(SyncFrame frame) {
+    messageListener.accept(frame);
     if (frame.hasVerdicts()) {
       recorder.recordVerdicts(frame.getVerdicts());
       frame.getVerdicts().getVerdictsList().forEach(this::checkRevocation);
       frame.getVerdicts().getVerdictsList().forEach(this::countError);
+    } else if (frame.hasMissingValue()) {
+      coverage.count("missingValues");
     } else if (frame.hasEnd()) {
       lastEnd = frame.getEnd();
     } else if (frame.hasChunk()) {
