@@ -1,5 +1,6 @@
 package io.nomadtree.cli;
 
+import io.nomadtree.cli.attachment.AttachmentsCommand;
 import io.nomadtree.cli.backup.BackupCommand;
 import io.nomadtree.cli.backup.RestoreCommand;
 import io.nomadtree.cli.bulk.ExportCommand;
@@ -59,6 +60,7 @@ import picocli.CommandLine.ScopeType;
       QueryCommand.class,
       IndexCommand.class,
       RulesCommand.class,
+      AttachmentsCommand.class,
       EraseCommand.class,
       ErasuresCommand.class,
       NormalizeNamesCommand.class,

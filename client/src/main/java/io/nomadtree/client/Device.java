@@ -15,6 +15,7 @@ import io.nomadtree.client.sync.SyncResult;
 import io.nomadtree.client.sync.SyncSession;
 import io.nomadtree.client.view.TransactionDraft;
 import io.nomadtree.client.view.TreeReader;
+import io.nomadtree.core.Attachment;
 import io.nomadtree.core.NodeNames;
 import io.nomadtree.core.Resolutions;
 import io.nomadtree.core.RetryConflict;
@@ -25,6 +26,10 @@ import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.protocol.TransactionRecord;
 import io.nomadtree.protocol.Verdict;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -39,7 +44,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A replica of part of the tree, with a durable outbox. Only {@link #sync}, {@link #upload}, {@link
- * #startLiveSync} and {@link #getServer} use the network.
+ * #uploadAttachments}, {@link #readAttachment}, {@link #startLiveSync} and {@link #getServer} use
+ * the network.
  *
  * <p>Each token subject has its own outbox and replica. The device selects those of the current
  * token when it opens, and at each change and sync.
@@ -54,12 +60,14 @@ public final class Device implements AutoCloseable {
   private final ServerClient server;
   private final HomeRouter homeRouter;
   private final ReentrantLock syncLock = new ReentrantLock();
+  private final DeviceAttachments attachments;
 
   private Device(LocalState local, ClientOptions options) {
     this.local = local;
     this.options = options;
     server = new ServerClient(options);
     homeRouter = new HomeRouter(options);
+    attachments = new DeviceAttachments(local, server, syncLock);
   }
 
   /** Opens or creates a SQLite store in {@code directory}. */
@@ -108,12 +116,15 @@ public final class Device implements AutoCloseable {
    *     can leave the transaction pending after the next open
    */
   public SavedTransaction transact(Consumer<TransactionBuilder> body) {
-    Predicate<TransactionDraft> draftBody =
-        draft -> {
-          body.accept(new TransactionBuilder(draft, options.random(), draft));
-          return true;
-        };
-    return local.saveTransactions(batch -> batch.addTransaction(draftBody)).get(0);
+    return local
+        .saveTransactions(
+            batch ->
+                batch.addTransaction(
+                    draft -> {
+                      body.accept(new TransactionBuilder(batch, draft, options.random(), draft));
+                      return true;
+                    }))
+        .get(0);
   }
 
   /** Runs {@code query} on a local view that does not change meanwhile. */
@@ -152,8 +163,39 @@ public final class Device implements AutoCloseable {
   }
 
   /**
-   * Syncs in the background, on two daemon threads, whenever the server reports a change in scope
-   * or a transaction is saved. Close the result before the device.
+   * Uploads the attachments whose transactions have verdicts, retrying until {@code timeout}. The
+   * next call continues each where it has stopped. It pauses while another thread syncs.
+   *
+   * @throws io.nomadtree.core.NomadtreeException if no retry can succeed, as with a rejected token
+   */
+  public AttachmentResult uploadAttachments(Duration timeout) {
+    return attachments.uploadAll(timeout);
+  }
+
+  /** Returns the attachments that the server has not stored yet, in queue order. */
+  public List<PendingAttachment> getPendingAttachments() {
+    return attachments.listPending();
+  }
+
+  /** Returns the device's own copy if it has one, and otherwise downloads the content. */
+  public byte[] readAttachment(Attachment attachment) {
+    ByteArrayOutputStream output = new ByteArrayOutputStream(attachment.size());
+    try {
+      readAttachment(attachment, output);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return output.toByteArray();
+  }
+
+  /** As the other overload, in constant memory. If it throws, discard what it has written. */
+  public void readAttachment(Attachment attachment, OutputStream output) throws IOException {
+    attachments.readContent(attachment, output);
+  }
+
+  /**
+   * Syncs in the background, on daemon threads, whenever the server reports a change in scope or a
+   * transaction is saved, and then uploads the attachments. Close the result before the device.
    *
    * @param failureListener receives a failure that a quick retry cannot fix, such as a rejected
    *     token. It is not called again until a sync has completed

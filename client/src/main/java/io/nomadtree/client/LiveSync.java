@@ -48,6 +48,10 @@ public final class LiveSync implements AutoCloseable {
   private final Consumer<RuntimeException> failureListener;
   private final Thread watchThread = createThread("nomadtree-watch", this::runStreams);
   private final Thread syncThread = createThread("nomadtree-live-sync", this::runSyncs);
+
+  /** Starts with the first pending attachment. */
+  private final Thread attachmentThread = createThread("nomadtree-attachments", this::runUploads);
+
   private final Object lock = new Object();
   private Runnable listenerRemover = () -> {};
   private @Nullable Target watchedTarget;
@@ -58,6 +62,7 @@ public final class LiveSync implements AutoCloseable {
 
   private volatile @Nullable Exception connectionFailure;
   private boolean hasReportedFailure;
+  private boolean isUploadDue;
   private boolean isClosed;
 
   private LiveSync(
@@ -91,9 +96,7 @@ public final class LiveSync implements AutoCloseable {
     return connectionFailure;
   }
 
-  /**
-   * Stops both threads without waiting for them. A running sync stops after its current request.
-   */
+  /** Stops the threads without waiting for them. A running sync stops after its current request. */
   @Override
   public void close() {
     synchronized (lock) {
@@ -106,7 +109,7 @@ public final class LiveSync implements AutoCloseable {
       }
     }
     listenerRemover.run();
-    for (Thread thread : List.of(watchThread, syncThread)) {
+    for (Thread thread : List.of(watchThread, syncThread, attachmentThread)) {
       if (!thread.equals(Thread.currentThread())) {
         thread.interrupt();
       }
@@ -171,11 +174,47 @@ public final class LiveSync implements AutoCloseable {
           synchronized (lock) {
             hasReportedFailure = false;
           }
+          requestUpload();
         } else if (Thread.interrupted()) {
           throw new InterruptedException("the sync was interrupted");
         } else {
           requireWatermark(timestamp);
         }
+      }
+    }
+  }
+
+  private void requestUpload() {
+    if (device.getPendingAttachments().isEmpty()) {
+      return;
+    }
+    synchronized (lock) {
+      isUploadDue = true;
+      if (attachmentThread.getState() == Thread.State.NEW && !isClosed) {
+        attachmentThread.start();
+      }
+      lock.notifyAll();
+    }
+  }
+
+  private void runUploads() throws InterruptedException {
+    while (true) {
+      long startMillis = options.clock().getMonotonicMillis();
+      device.uploadAttachments(RETRY_PERIOD);
+      boolean hasTimedOut =
+          options.clock().getMonotonicMillis() - startMillis >= RETRY_PERIOD.toMillis();
+      synchronized (lock) {
+        isUploadDue |= hasTimedOut;
+        while (!isUploadDue && !isClosed) {
+          lock.wait();
+        }
+        if (isClosed) {
+          return;
+        }
+        if (Thread.interrupted()) {
+          throw new InterruptedException("the upload was interrupted");
+        }
+        isUploadDue = false;
       }
     }
   }

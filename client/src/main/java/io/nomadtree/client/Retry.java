@@ -138,7 +138,7 @@ public final class Retry {
     List<RetryConflict> conflicts = new ArrayList<>();
     batch.addTransaction(
         draft -> {
-          conflicts.addAll(replayFirst(new Replayer(redirects, random), draft, random));
+          conflicts.addAll(replayFirst(new Replayer(redirects, random), batch, draft, random));
           return false;
         });
     return conflicts;
@@ -149,7 +149,7 @@ public final class Retry {
     Replayer replayer = new Replayer(redirects, random);
     batch.addTransaction(
         draft -> {
-          List<RetryConflict> conflicts = replayFirst(replayer, draft, random);
+          List<RetryConflict> conflicts = replayFirst(replayer, batch, draft, random);
           if (!conflicts.isEmpty()) {
             throw new RetryConflictException(conflicts);
           }
@@ -175,10 +175,10 @@ public final class Retry {
   }
 
   private List<RetryConflict> replayFirst(
-      Replayer replayer, TransactionDraft draft, Random random) {
+      Replayer replayer, TransactionBatch batch, TransactionDraft draft, Random random) {
     Amendments amendments = new Amendments(refusal.getTransaction());
     for (Amendment change : changes) {
-      change.addTo(amendments, appender -> new TransactionBuilder(draft, random, appender));
+      change.addTo(amendments, appender -> new TransactionBuilder(batch, draft, random, appender));
     }
     draft.copyMetadata(refusal.getTransaction());
     return replayer.replayAmended(refusal, amendments, draft);

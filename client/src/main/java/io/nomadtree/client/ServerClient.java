@@ -5,6 +5,8 @@ import com.google.protobuf.Parser;
 import io.nomadtree.client.connection.Call;
 import io.nomadtree.client.connection.ClientOptions;
 import io.nomadtree.client.connection.Failover;
+import io.nomadtree.client.sync.AttachmentTransfer;
+import io.nomadtree.core.Attachment;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.NodeParts;
 import io.nomadtree.core.NomadtreeException;
@@ -21,8 +23,12 @@ import io.nomadtree.protocol.ReadRequest;
 import io.nomadtree.protocol.ReadResponse;
 import io.nomadtree.protocol.StatusRequest;
 import io.nomadtree.protocol.StatusResponse;
+import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.protocol.TransactionRecord;
 import java.io.IOException;
+import java.io.OutputStream;
+import java.io.RandomAccessFile;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -38,6 +44,7 @@ public final class ServerClient implements AutoCloseable {
   /** A request that is still in transit at this rate does not count as a silent node. */
   private static final int MIN_UPLOAD_BYTES_PER_MILLISECOND = 16;
 
+  final AttachmentTransfer transfer;
   private final ClientOptions options;
   private final AtomicInteger urlIndex;
   private final Duration timeout;
@@ -51,6 +58,7 @@ public final class ServerClient implements AutoCloseable {
     this.options = options;
     this.urlIndex = urlIndex;
     this.timeout = timeout;
+    transfer = new AttachmentTransfer(options);
   }
 
   /** Returns a client that shares this one's connection. */
@@ -97,6 +105,32 @@ public final class ServerClient implements AutoCloseable {
       throw new NomadtreeException(ErrorCode.NOT_FOUND, "path " + path + " does not exist");
     }
     return NodeId.of(page.getNodes(0).getId());
+  }
+
+  /**
+   * Writes the content to {@code output}, and checks its hash. The timeout applies to each part. If
+   * it throws, discard what it has written. {@code NOT_FOUND} means that the content has not been
+   * uploaded yet, or has been erased.
+   */
+  public void downloadAttachment(Attachment attachment, OutputStream output) throws IOException {
+    try {
+      transfer.download(attachment, output, () -> createFailover(timeout));
+    } catch (InterruptedException e) {
+      throw reportInterrupt(e);
+    }
+  }
+
+  /**
+   * Uploads what the server lacks of an attachment of a JSON transaction. It fails after a timeout
+   * without progress.
+   */
+  public void uploadAttachment(Attachment attachment, TransactionId transaction, Path file)
+      throws IOException {
+    try (RandomAccessFile input = new RandomAccessFile(file.toFile(), "r")) {
+      transfer.uploadFile(attachment, transaction, input, () -> createFailover(timeout));
+    } catch (InterruptedException e) {
+      throw reportInterrupt(e);
+    }
   }
 
   /** Returns the ID of the shard that stores {@code node}. */
@@ -170,8 +204,12 @@ public final class ServerClient implements AutoCloseable {
     try {
       options.clock().sleep(millis);
     } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      throw new NomadtreeException(ErrorCode.UNAVAILABLE, "the thread was interrupted", e);
+      throw reportInterrupt(e);
     }
+  }
+
+  private static NomadtreeException reportInterrupt(InterruptedException cause) {
+    Thread.currentThread().interrupt();
+    return new NomadtreeException(ErrorCode.UNAVAILABLE, "the thread was interrupted", cause);
   }
 }

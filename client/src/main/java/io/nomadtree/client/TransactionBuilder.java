@@ -1,8 +1,10 @@
 package io.nomadtree.client;
 
+import io.nomadtree.client.state.TransactionBatch;
 import io.nomadtree.client.view.TransactionDraft;
 import io.nomadtree.client.view.TreeNode;
 import io.nomadtree.client.view.TreeReader;
+import io.nomadtree.core.Attachment;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.NodeNames;
 import io.nomadtree.core.Placement;
@@ -21,6 +23,8 @@ import io.nomadtree.protocol.Operation;
 import io.nomadtree.protocol.Rename;
 import io.nomadtree.protocol.SetField;
 import io.nomadtree.protocol.Value;
+import java.io.ByteArrayInputStream;
+import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -41,11 +45,14 @@ import org.jspecify.annotations.Nullable;
  * floating-point numbers are rejected.
  */
 public final class TransactionBuilder {
+  private final TransactionBatch batch;
   private final TransactionDraft draft;
   private final Random random;
   private final Amendments.Appender appender;
 
-  TransactionBuilder(TransactionDraft draft, Random random, Amendments.Appender appender) {
+  TransactionBuilder(
+      TransactionBatch batch, TransactionDraft draft, Random random, Amendments.Appender appender) {
+    this.batch = batch;
     this.draft = draft;
     this.random = random;
     this.appender = appender;
@@ -114,6 +121,22 @@ public final class TransactionBuilder {
   /** Overwrites a field. It is refused if someone else has given the field another value. */
   public void set(NodeId node, String field, @Nullable Object value) {
     append(Operation.newBuilder().setSet(createSetField(node, field, value)).build());
+  }
+
+  /**
+   * Saves {@code content} with the transaction, and {@link #set}s the field to the result. {@link
+   * Device#uploadAttachments} sends the content once the transaction has a verdict.
+   */
+  public Attachment attach(NodeId node, String field, byte[] content) {
+    Attachment.checkSize(content.length);
+    return attach(node, field, new ByteArrayInputStream(content));
+  }
+
+  /** As the other overload, in constant memory. It does not close {@code content}. */
+  public Attachment attach(NodeId node, String field, InputStream content) {
+    Attachment attachment = batch.addAttachment(draft, node, field, content);
+    set(node, field, attachment.toValue());
+    return attachment;
   }
 
   public void repoint(NodeId node, String field, NodeReference reference) {

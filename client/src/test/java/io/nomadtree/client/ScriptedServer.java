@@ -24,6 +24,16 @@ final class ScriptedServer implements Connection, Clock {
     void send(SyncRequest request, Consumer<SyncFrame> frameConsumer) throws IOException;
   }
 
+  /** Answers a request other than a sync or a registration. */
+  interface Responder {
+    Message respond(Message request) throws IOException;
+  }
+
+  Responder responder =
+      request -> {
+        throw new ConnectException("connection refused");
+      };
+
   final List<SyncRequest> requests = new ArrayList<>();
   final List<Call> calls = new ArrayList<>();
   final List<Long> delays = new ArrayList<>();
@@ -66,6 +76,9 @@ final class ScriptedServer implements Connection, Clock {
   @Override
   public <T extends Message> T send(Call call, String path, Message request, Parser<T> replyParser)
       throws IOException {
+    if (!path.equals("/v1/register")) {
+      return replyParser.parseFrom(responder.respond(request).toByteArray());
+    }
     return replyParser.parseFrom(
         RegisterResponse.newBuilder().setHomeKey(HOME_KEY).build().toByteArray());
   }

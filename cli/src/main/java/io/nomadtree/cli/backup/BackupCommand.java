@@ -57,6 +57,7 @@ public final class BackupCommand implements Callable<Integer> {
           Awaiter.BLOCKING.await(
               new BackupWriter(client, cluster.getExecutor(), directory::appendPage)
                   .writeBackup(cluster::readCurrentTimestamp));
+      new AttachmentBackup(spec.commandLine()).backUp(cluster, outputDirectory);
       Manifest manifest =
           directory.writeManifest(
               Manifest.create(

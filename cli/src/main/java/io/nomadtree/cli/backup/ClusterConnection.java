@@ -58,7 +58,7 @@ final class ClusterConnection implements AutoCloseable {
   }
 
   /** Each request starts at a random node, so that no single node relays all data. */
-  private ServerClient createServer() {
+  ServerClient createServer() {
     return new ServerClient(options).withTimeout(TIMEOUT);
   }
 }

@@ -14,6 +14,11 @@ import picocli.CommandLine.Command;
     description = "Seal the archive, which stops its cluster for good, and let the standby serve.")
 public final class PromoteCommand extends StandbyCommandBase {
   @Override
+  boolean promotesStandby() {
+    return true;
+  }
+
+  @Override
   void run(ArchiveReader reader, ClusterConnection cluster) throws IOException {
     BackupLoader loader = createLoader(cluster);
     RestorePlan plan = openStandby(reader, loader).promote();

@@ -6,6 +6,7 @@ import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.core.Timestamps;
 import io.nomadtree.server.archive.ArchiveNames;
 import io.nomadtree.server.backup.BackupFormat;
+import io.nomadtree.server.objectstore.DirectoryObjectStore;
 import io.nomadtree.server.objectstore.ObjectStore;
 import io.nomadtree.server.objectstore.ObjectStoreLocation;
 import io.nomadtree.server.restore.ArchiveReader;
@@ -100,6 +101,7 @@ public final class RestoreCommand implements Callable<Integer> {
       ArchiveReader reader = archive.createReader(store, parallelism);
       if (isVerifyOnly) {
         printPlan(ArchiveRestore.verifyArchive(reader, target));
+        new AttachmentBackup(spec.commandLine()).verify(store);
         return;
       }
       try (ClusterConnection cluster = new ClusterConnection(connection, parallelism)) {
@@ -122,13 +124,15 @@ public final class RestoreCommand implements Callable<Integer> {
                   ? "The rules and feed acknowledgements are those of the cut."
                   : "No device holds the rules, imports and JSON transactions since the cut.");
         }
+        new AttachmentBackup(spec.commandLine()).restore(store, location, cluster);
       }
     }
   }
 
   private void restoreBackup(Path directory, int parallelism)
       throws IOException, InterruptedException {
-    try (TaskGroup tasks = new TaskGroup(parallelism)) {
+    try (TaskGroup tasks = new TaskGroup(parallelism);
+        ObjectStore objects = new DirectoryObjectStore(directory)) {
       // A cluster accepts only one backup, so a damaged one is refused before the restore begins.
       Manifest manifest = Manifest.read(directory);
       manifest.files().forEach(file -> tasks.addTask(() -> file.verifyContent(directory)));
@@ -145,6 +149,7 @@ public final class RestoreCommand implements Callable<Integer> {
       long ceiling = tailOptions.checkTail(tail, Timestamps.parse(manifest.timestamp()));
       printLine("Verified " + manifest.formatSummary());
       if (isVerifyOnly) {
+        new AttachmentBackup(spec.commandLine()).verify(objects);
         return;
       }
       try (ClusterConnection cluster = new ClusterConnection(connection, parallelism)) {
@@ -167,6 +172,8 @@ public final class RestoreCommand implements Callable<Integer> {
           printLine(
               "Without --erasures, the values that were erased since the backup are back. Repeat those erasures.");
         }
+        new AttachmentBackup(spec.commandLine())
+            .restore(objects, ObjectStoreLocation.ofDirectory(directory), cluster);
       }
     }
   }
@@ -179,7 +186,7 @@ public final class RestoreCommand implements Callable<Integer> {
     return loader;
   }
 
-  private static boolean isArchiveDirectory(Path directory) throws IOException {
+  static boolean isArchiveDirectory(Path directory) throws IOException {
     if (!Files.isDirectory(directory)) {
       return false;
     }

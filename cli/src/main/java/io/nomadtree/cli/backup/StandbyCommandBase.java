@@ -2,6 +2,7 @@ package io.nomadtree.cli.backup;
 
 import io.nomadtree.cli.ConnectionOptions;
 import io.nomadtree.server.objectstore.ObjectStore;
+import io.nomadtree.server.objectstore.ObjectStoreLocation;
 import io.nomadtree.server.restore.ArchiveReader;
 import io.nomadtree.server.restore.ArchiveRestore;
 import io.nomadtree.server.restore.Awaiter;
@@ -33,13 +34,21 @@ abstract class StandbyCommandBase implements Callable<Integer> {
   abstract void run(ArchiveReader reader, ClusterConnection cluster)
       throws IOException, InterruptedException;
 
+  boolean promotesStandby() {
+    return false;
+  }
+
   @Override
   public final Integer call() throws IOException, InterruptedException {
     NativeLibraries.loadZstd();
     int parallelism = transfer.getParallelism(connection.resolve().urls().size());
-    try (ObjectStore store = archive.openStore(archive.createLocation(source), connection);
+    ObjectStoreLocation location = archive.createLocation(source);
+    try (ObjectStore store = archive.openStore(location, connection);
         ClusterConnection cluster = new ClusterConnection(connection, parallelism)) {
       run(archive.createReader(store, parallelism), cluster);
+      if (promotesStandby()) {
+        new AttachmentBackup(spec.commandLine()).restore(store, location, cluster);
+      }
     }
     return ExitCode.OK;
   }

@@ -38,6 +38,9 @@ final class SetArchiveCommand implements Callable<Integer> {
     output.println(
         "Restart the nodes one at a time. First copy the changed files, with archive.key and any"
             + " s3-credentials.json beside them, to the nodes on other machines.");
+    output.println(
+        "Attachments stay in the former location. After the restarts, run 'nomadtree attachments"
+            + " copy FORMER_LOCATION'.");
     return ExitCode.OK;
   }
 }

@@ -49,6 +49,8 @@ final class DeviceRequests {
       case "subscribe" -> subscribe(request);
       case "transact" -> transact(request);
       case "sync" -> sync(request);
+      case "uploadAttachments" -> new AttachmentRequests(device).upload(request);
+      case "readAttachment" -> new AttachmentRequests(device).read(request);
       case "read" -> reads.read(request);
       case "readPage" -> reads.readPage(request);
       case "locate" -> reads.locate(request);
@@ -63,7 +65,7 @@ final class DeviceRequests {
           throw Arguments.createMalformed(
               "unknown command \""
                   + command
-                  + "\"; expected subscribe, transact, sync, read, readPage, locate, pending, verdict, refusals, previewRetry, retry, dismiss or resetCache");
+                  + "\"; expected subscribe, transact, sync, uploadAttachments, readAttachment, read, readPage, locate, pending, verdict, refusals, previewRetry, retry, dismiss or resetCache");
     };
   }
 

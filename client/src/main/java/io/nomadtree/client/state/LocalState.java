@@ -95,6 +95,11 @@ public final class LocalState implements AutoCloseable {
     return selected;
   }
 
+  /** Makes the device show the store of the current token's subject. */
+  public void refreshSubject() {
+    selectTokenSubject();
+  }
+
   private SubjectStore selectTokenSubject() {
     return selectSubject(drawTokenNumber(), findSubject());
   }
@@ -177,11 +182,13 @@ public final class LocalState implements AutoCloseable {
           // Another thread can have selected another subject meanwhile.
           LocalView currentView =
               target.equals(stores.getCurrent()) ? getView() : buildView(target);
+          TransactionBatch batch =
+              new TransactionBatch(
+                  target.store().readState(), target.outbox(), currentView, options);
           try {
-            return action.apply(
-                new TransactionBatch(
-                    target.store().readState(), target.outbox(), currentView, options));
+            return action.apply(batch);
           } finally {
+            batch.discardUnsavedAttachments();
             currentView.discardChanges();
           }
         });

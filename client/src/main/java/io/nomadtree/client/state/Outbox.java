@@ -40,6 +40,7 @@ final class Outbox {
   private static final int SCAN_PAGE_SIZE = 256;
 
   final OutboxRecovery recovery;
+  final OutboxAttachments attachments;
 
   private final DeviceStore store;
   private final NavigableMap<Long, OutboxEntry> uncovered = new TreeMap<>();
@@ -68,6 +69,7 @@ final class Outbox {
     for (long sequence : state.getUnresolvedSequencesList()) {
       unresolved.put(sequence, store.readEntries(sequence, 1).get(0));
     }
+    attachments = new OutboxAttachments(store, lastSequence);
   }
 
   static Verdict getVerdict(OutboxEntry decidedEntry) {
@@ -195,6 +197,10 @@ final class Outbox {
       record.setIsResolved(true);
     }
     return verdict == null ? record : record.setVerdict(verdict);
+  }
+
+  void deleteErasedAttachments() {
+    attachments.deleteErased(unresolved.keySet());
   }
 
   /** Replaces the entries that have the IDs of {@code records}. */
@@ -415,6 +421,7 @@ final class Outbox {
     DeviceState state = store.readState();
 
     uncovered.headMap(state.getCoveredSequence(), true).clear();
+    Set<Long> attachingSequences = attachments.releaseStored(backupHorizon, unresolved.keySet());
     if (backupHorizon < oldestTimestamp) {
       return;
     }
@@ -434,7 +441,7 @@ final class Outbox {
         break;
       }
       sequence = next.get(0).sequence();
-      if (!unresolved.containsKey(sequence)) {
+      if (!unresolved.containsKey(sequence) && !attachingSequences.contains(sequence)) {
         expiredSequences.add(sequence);
       }
       sequence++;
@@ -461,7 +468,7 @@ final class Outbox {
             - pending.firstEntry().getValue().transaction().getPendingPredecessorCount();
   }
 
-  private long getLastDecidedSequence() {
+  long getLastDecidedSequence() {
     return lastSequence - pending.size();
   }
 }

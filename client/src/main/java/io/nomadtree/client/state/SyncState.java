@@ -254,6 +254,7 @@ public final class SyncState {
     local.runExclusive(
         () -> {
           local.invalidateView();
+          outbox.deleteErasedAttachments();
           store.purgeFiles();
           selected.updateState(state -> state.setErasureRevision(erasureRevision));
         });

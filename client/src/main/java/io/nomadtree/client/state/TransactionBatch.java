@@ -2,17 +2,25 @@ package io.nomadtree.client.state;
 
 import io.nomadtree.client.connection.ClientOptions;
 import io.nomadtree.client.store.DeviceState;
+import io.nomadtree.client.store.LocalAttachment;
+import io.nomadtree.client.store.SaveOutcomeUnknownException;
 import io.nomadtree.client.view.GuardException;
 import io.nomadtree.client.view.LocalView;
 import io.nomadtree.client.view.TransactionDraft;
+import io.nomadtree.core.Attachment;
+import io.nomadtree.core.NodeId;
 import io.nomadtree.core.TransactionIds;
 import io.nomadtree.core.codec.TransactionFormat;
 import io.nomadtree.protocol.GuardFailure;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.TransactionId;
+import java.io.InputStream;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
@@ -27,6 +35,11 @@ public final class TransactionBatch {
   private final ClientOptions options;
   private final long storeSecret;
   private final List<SavedTransaction> built = new ArrayList<>();
+
+  /** The content that has been written, and whose transaction is not saved. */
+  private final Set<String> unsavedKeys = new HashSet<>();
+
+  private final Map<String, LocalAttachment> attachmentsByKey = new TreeMap<>();
 
   TransactionBatch(DeviceState state, Outbox outbox, LocalView view, ClientOptions options) {
     this.options = options;
@@ -58,14 +71,54 @@ public final class TransactionBatch {
     }
   }
 
+  /** Stores {@code content} for the transaction that {@code draft} becomes, if that writes it. */
+  public Attachment addAttachment(
+      TransactionDraft draft, NodeId node, String field, InputStream content) {
+    TransactionId id = draft.getId();
+    long sequence = outbox.getLastSequence() + built.size() + 1;
+    String key = OutboxAttachments.createKey(sequence, drawNonZero());
+    unsavedKeys.add(key);
+    Attachment attachment = outbox.attachments.writeContent(key, node, field, content);
+    attachmentsByKey.put(
+        key,
+        LocalAttachment.newBuilder()
+            .setAttachment(attachment.toString())
+            .setTransaction(id)
+            .setSequence(sequence)
+            .build());
+    return attachment;
+  }
+
+  void discardUnsavedAttachments() {
+    unsavedKeys.forEach(outbox.attachments::tryDelete);
+  }
+
   /** Queues the added transactions, and keeps their effects in the view. */
   List<SavedTransaction> save() {
     if (!built.isEmpty()) {
-      outbox.append(
-          state, built.stream().map(SavedTransaction::transaction).collect(Collectors.toList()));
+      attachmentsByKey.values().removeIf(record -> !isWritten(record));
+      attachmentsByKey.forEach(outbox.attachments::writeRecord);
+      try {
+        outbox.append(
+            state, built.stream().map(SavedTransaction::transaction).collect(Collectors.toList()));
+      } catch (SaveOutcomeUnknownException e) {
+        attachmentsByKey.keySet().forEach(outbox.attachments::forget);
+        unsavedKeys.removeAll(attachmentsByKey.keySet());
+        throw e;
+      }
+      unsavedKeys.removeAll(attachmentsByKey.keySet());
       view.keepChanges();
     }
     return built;
+  }
+
+  private boolean isWritten(LocalAttachment record) {
+    Attachment attachment = Attachment.parse(record.getAttachment());
+    return built.stream()
+        .anyMatch(
+            saved ->
+                saved.id().equals(record.getTransaction())
+                    && attachment.isWrittenBy(saved.transaction()));
   }
 
   private Transaction completeTransaction(TransactionDraft draft) {

@@ -66,6 +66,11 @@ public interface DeviceStore extends Replica, AutoCloseable {
    */
   default void verifyReplica() {}
 
+  /** Returns null, as by default, if the store cannot hold attachments. */
+  default @Nullable AttachmentStorage findAttachmentStorage() {
+    return null;
+  }
+
   /** Returns whether files hold downloaded data although the state has no scope. */
   default boolean hasUnreadableReplica() {
     return false;

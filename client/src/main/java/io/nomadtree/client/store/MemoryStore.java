@@ -20,6 +20,7 @@ public final class MemoryStore implements DeviceStore {
   private final NavigableMap<Long, OutboxEntry> entries = new TreeMap<>();
   private final List<ByteString> stagedChunks = new ArrayList<>();
   private final Map<String, MemoryStore> storesBySubject = new HashMap<>();
+  private final AttachmentStorage attachments = new MemoryAttachments();
   private MemoryReplica replica = new MemoryReplica();
   private DeviceState state = DeviceState.getDefaultInstance();
 
@@ -93,6 +94,11 @@ public final class MemoryStore implements DeviceStore {
       replica = copy;
     }
     discardStagedChunks(newState);
+  }
+
+  @Override
+  public AttachmentStorage findAttachmentStorage() {
+    return attachments;
   }
 
   @Override

@@ -250,6 +250,11 @@ public final class SqliteStore implements DeviceStore {
   }
 
   @Override
+  public AttachmentStorage findAttachmentStorage() {
+    return new AttachmentFiles(directory.resolve("attachments"), reserve);
+  }
+
+  @Override
   public boolean hasUnreadableReplica() {
     return replicas.hasUnreadableFile();
   }

@@ -42,6 +42,11 @@ public final class TransactionDraft implements Replayer.Draft {
     transaction = Transaction.newBuilder().setId(id).setBase(view.watermark);
   }
 
+  public TransactionId getId() {
+    checkOpen();
+    return transaction.getId();
+  }
+
   public Metadata.Builder getMetadata() {
     checkOpen();
     return transaction.getMetadataBuilder();

@@ -1,5 +1,6 @@
 package io.nomadtree.client.view;
 
+import io.nomadtree.core.Attachment;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.core.Values;
@@ -50,6 +51,12 @@ public record TreeNode(
   public @Nullable Boolean getBoolean(String field) {
     Value value = findValue(field, Value.KindCase.BOOLEAN);
     return value == null ? null : value.getBoolean();
+  }
+
+  /** Returns what {@code Device.readAttachment} takes, or null if the field is absent. */
+  public @Nullable Attachment getAttachment(String field) {
+    String text = getText(field);
+    return text == null ? null : Attachment.parse(text);
   }
 
   /** Returns the target of a live or pinned reference. */

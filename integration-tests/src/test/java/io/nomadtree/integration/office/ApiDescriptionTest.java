@@ -31,7 +31,11 @@ class ApiDescriptionTest extends OfficeTestBase {
                   assertThat(ApiCaller.exchange(request).statusCode())
                       .as("%s %s", method, path)
                       .isEqualTo(operation.has("security") ? 200 : 401);
-                  assertThat(operation.at("/responses/200/content/application~1json").has("schema"))
+                  String mediaType =
+                      operation.path("operationId").asText().equals("readAttachment")
+                          ? "application/octet-stream"
+                          : "application/json";
+                  assertThat(operation.at("/responses/200/content").path(mediaType).has("schema"))
                       .as("%s has a reply schema", path)
                       .isEqualTo(path.startsWith("/v1/"));
                 }));

@@ -29,6 +29,8 @@ import org.jspecify.annotations.Nullable;
  * therefore never keep an upload out, and the back office keeps no download out.
  */
 final class Admission {
+  private static final int DEFERRED_WORK_DELAY_SECONDS = 20;
+
   /** Requests above this size leave an eighth of the memory to the usual syncs. */
   private static final long LARGE_REQUEST_BYTES = 1 << 20;
 
@@ -164,6 +166,16 @@ final class Admission {
   void checkSyncCapacity() {
     if (!workQueue.hasFreePermit()) {
       checkQueueLimits(1);
+    }
+  }
+
+  /**
+   * Throws {@code OVERLOADED} while the syncs need all cores, for work that must not delay them.
+   */
+  void checkNoSyncWaits() {
+    if (!workQueue.hasFreePermit()) {
+      throw new QueueFullException(
+          "syncs are waiting, and they go first", DEFERRED_WORK_DELAY_SECONDS);
     }
   }
 

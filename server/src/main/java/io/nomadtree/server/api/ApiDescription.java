@@ -41,7 +41,7 @@ final class ApiDescription {
     String[] parts = route.split(" ", 2);
     JsonNode operation =
         resource.required("paths").required(parts[1]).required(parts[0].toLowerCase(Locale.ROOT));
-    if (operation.has("requestBody")) {
+    if (operation.has("requestBody") && !operation.has("parameters")) {
       return new JsonParameters(
           operation.requiredAt("/requestBody/content/application~1json/schema"));
     }

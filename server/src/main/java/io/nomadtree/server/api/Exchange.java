@@ -1,7 +1,9 @@
 package io.nomadtree.server.api;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
+import com.google.protobuf.UnsafeByteOperations;
 import io.netty.channel.EventLoop;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
@@ -15,6 +17,7 @@ import io.nomadtree.server.auth.TokenVerifier;
 import io.nomadtree.server.json.Arguments;
 import io.nomadtree.server.metrics.ApiMetrics;
 import io.nomadtree.server.metrics.NodeMetrics;
+import io.nomadtree.server.rpc.Futures;
 import io.nomadtree.server.runtime.HeapRegions;
 import io.nomadtree.server.sync.NodeService;
 import io.nomadtree.server.sync.SyncInput;
@@ -22,7 +25,10 @@ import java.util.Arrays;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
@@ -184,10 +190,47 @@ final class Exchange {
     JsonNode reply =
         endpoint.handler().handle(upload.principal, arguments, upload.ticket::reserveReplyMemory);
     JsonReplyStream stream = new JsonReplyStream(writer);
+    return streamReply(() -> stream.writeReply(reply), stream::isStarted);
+  }
+
+  /** Ignores Content-Type, and reports an error in JSON. */
+  void serveBytes(ByteEndpoint endpoint, JsonParameters parameters) {
+    replyFormat = BodyFormat.JSON;
+    call.setResponseHeader(HttpHeaderNames.CONTENT_TYPE, endpoint.mediaType())
+        .setResponseHeader("X-Content-Type-Options", "nosniff")
+        .setResponseHeader(HttpHeaderNames.CACHE_CONTROL, "no-store");
+    String query = call.getUri();
+    serveRequest(
+        () -> new RequestDecoder(BodyFormat.JSON, false),
+        upload ->
+            Futures.composeOn(
+                Thread::startVirtualThread,
+                () -> writeByteReply(endpoint, upload, parameters.decodeQuery(query))));
+  }
+
+  private CompletableFuture<Void> writeByteReply(
+      ByteEndpoint endpoint, Upload upload, Arguments query) {
+    AtomicBoolean isStarted = new AtomicBoolean();
+    Consumer<ByteString> partSender =
+        part -> {
+          upload.ticket.reserveReplyMemory(2L * part.size());
+          isStarted.set(true);
+          writer.writePart(part).join();
+        };
+    ByteString body = UnsafeByteOperations.unsafeWrap(upload.body);
+    return streamReply(
+        () ->
+            writer.writeLastPart(
+                endpoint.handler().handle(upload.principal, query, body, partSender)),
+        isStarted::get);
+  }
+
+  private CompletableFuture<Void> streamReply(
+      Supplier<CompletableFuture<Void>> replyWriter, BooleanSupplier isStarted) {
     try {
-      return stream.writeReply(reply);
+      return replyWriter.get();
     } catch (RuntimeException e) {
-      if (!stream.isStarted()) {
+      if (!isStarted.getAsBoolean()) {
         throw e;
       }
       if (!writer.isClosed()) {
@@ -257,10 +300,19 @@ final class Exchange {
     Admission.Ticket admitted = resources.admission.admitRequest(principal);
     ticket = admitted;
     resources.connections.beginRequest(call.getConnection().getChannel());
+    if (isAttachmentUpload()) {
+      resources.admission.checkNoSyncWaits();
+    }
     RequestDecoder decoder = decoderSupplier.get();
     return continueOnEventLoop(admitted.getStart())
         .thenCompose(_ -> BodyReader.readBody(call, admitted::reserveMemory))
         .thenApply(body -> new Upload(principal, admitted, decoder, body));
+  }
+
+  private boolean isAttachmentUpload() {
+    return call.getPath().equals("/v1/attachments/upload")
+        || (call.getPath().equals("/v1/attachments/content")
+            && call.getMethod().equals(HttpMethod.POST));
   }
 
   private <T> CompletableFuture<T> decodeUpload(
@@ -325,6 +377,7 @@ final class Exchange {
   private CompletableFuture<Void> writeError(Throwable failure) {
     ErrorDetail error = recordError(failure);
     if (!writer.isClosed()) {
+      call.setResponseHeader(HttpHeaderNames.CONTENT_TYPE, replyFormat.getMediaType());
       HttpErrors.setStatus(call, error.getCode(), failure);
     }
     return writer.writeLastPart(replyFormat.encodeMessage(error));

@@ -44,6 +44,10 @@ final class RequestRouter {
       JsonParameters parameters = description.getParameters(endpoint.route());
       addRoute(endpoint.route(), exchange -> exchange.serveJson(endpoint, parameters));
     }
+    for (ByteEndpoint endpoint : routes.byteEndpoints()) {
+      JsonParameters parameters = description.getParameters(endpoint.route());
+      addRoute(endpoint.route(), exchange -> exchange.serveBytes(endpoint, parameters));
+    }
   }
 
   /** Must be called on the event loop of {@code call}. */

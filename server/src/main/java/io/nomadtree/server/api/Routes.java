@@ -10,6 +10,7 @@ import java.util.List;
 public record Routes(
     List<Endpoint<?>> endpoints,
     List<JsonEndpoint> jsonEndpoints,
+    List<ByteEndpoint> byteEndpoints,
     WatchHandler watchHandler,
     PeerFailureProbe.Detector failureDetector,
     CorsPolicy cors) {}

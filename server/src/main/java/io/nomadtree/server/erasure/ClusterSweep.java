@@ -188,7 +188,7 @@ final class ClusterSweep {
     } else {
       progress.clearKeptWork().setIsClosed(kept.isEmpty());
     }
-    progress.addAllKeptWork(kept);
+    progress.addAllKeptWork(kept).clearHasDeletedAttachments();
     return registry.saveErasure(updated.build());
   }
 }

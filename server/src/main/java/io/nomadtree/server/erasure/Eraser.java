@@ -37,6 +37,7 @@ final class Eraser {
   private final ErasureCalls calls;
   private final Remover remover;
   private final ClusterSweep sweep;
+  private final AttachmentSweep attachments;
   private final ErasureService.Node node;
   private final ErasureArchive archive;
   private final BooleanSupplier awaitsRestore;
@@ -66,6 +67,7 @@ final class Eraser {
     this.awaitsRestore = awaitsRestore;
     calls = new ErasureCalls(node.router());
     sweep = new ClusterSweep(leadership, registry, calls, awaitsRestore);
+    attachments = new AttachmentSweep(leadership, registry, node.router(), archive);
     remover = new Remover(calls, node.clock(), leadership.getEnvironment()::nextRandomLong);
   }
 
@@ -88,6 +90,7 @@ final class Eraser {
     }
     if (progress.getCompletedAt() == 0) {
       report.setError(lastError).setIsInArchive(isInArchive(erasure));
+      report.setHasPendingAttachments(attachments.isPending(erasure));
       if (purge != null && needsPurge(erasure)) {
         report.putAllPendingNodes(purge.getPendingNodes());
       }
@@ -136,6 +139,7 @@ final class Eraser {
               this::sealErasures,
               this::archiveErasures,
               this::pollSweep,
+              attachments::poll,
               this::pollPurge,
               this::completeErasures));
     } else if (restoredBackup != 0) {
@@ -167,6 +171,7 @@ final class Eraser {
     boolean isBusy =
         isRequested
             || sweep.isRunning()
+            || attachments.hasWork()
             || purge != null
             || !registry
                 .listErasures(
@@ -317,7 +322,7 @@ final class Eraser {
           if (progress.getExpiresArchive() && progress.getPurgedAt() != 0) {
             archive.expireThrough(progress.getPurgedAt());
           }
-          if (!progress.getIsClosed() || isInArchive(erasure)) {
+          if (!progress.getIsClosed() || isInArchive(erasure) || attachments.isPending(erasure)) {
             return DONE;
           }
           LOGGER.info("Erasure {} is complete", ErasureRegistry.formatId(erasure.getId()));

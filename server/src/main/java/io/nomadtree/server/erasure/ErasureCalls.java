@@ -75,12 +75,21 @@ public record ErasureCalls(ShardRouter router) {
 
   /** Yields the marks of those of {@code nodes} that lack erased values at {@code timestamp}. */
   public CompletableFuture<List<ErasureMark>> readMarks(Collection<NodeId> nodes, long timestamp) {
+    return readMarks(nodes, NodeInspection.newBuilder().setTimestamp(timestamp).build());
+  }
+
+  /** Yields the marks of the erasures that cover what was written at {@code timestamp}. */
+  public CompletableFuture<List<ErasureMark>> readMarksOfCommit(
+      Collection<NodeId> nodes, long timestamp) {
+    return readMarks(
+        nodes, NodeInspection.newBuilder().setTimestamp(timestamp).setIsCommit(true).build());
+  }
+
+  private CompletableFuture<List<ErasureMark>> readMarks(
+      Collection<NodeId> nodes, NodeInspection query) {
     return callOwners(
             nodes,
-            part ->
-                ErasureRequest.newBuilder()
-                    .setReadMarks(
-                        addNodes(NodeInspection.newBuilder().setTimestamp(timestamp), part)))
+            part -> ErasureRequest.newBuilder().setReadMarks(addNodes(query.toBuilder(), part)))
         .thenApply(
             replies ->
                 replies.stream().flatMap(reply -> reply.response.getMarksList().stream()).toList());

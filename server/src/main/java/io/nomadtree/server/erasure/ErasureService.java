@@ -281,7 +281,8 @@ public final class ErasureService {
     for (ByteString encoded : query.getNodesList()) {
       NodeId id = NodeId.of(encoded);
       for (StoredErasure erasure : registry.listInPartition(id.placementKey())) {
-        if (query.getTimestamp() < erasure.getTimestamp()
+        if ((query.getTimestamp() < erasure.getTimestamp()
+                || (query.getIsCommit() && query.getTimestamp() <= erasure.getThrough()))
             && registry.loadRedaction(erasure).containsNode(id)) {
           marks.add(
               ErasureMark.newBuilder()

@@ -159,6 +159,11 @@ public final class InspectionService {
                 memory.addBytes(stored.getSerializedSize());
                 return response.setTransaction(TransactionStore.copyTransaction(stored));
               });
+      case ATTACHMENT ->
+          readTransactions(
+              (transactions, _) ->
+                  response.setAttachment(
+                      AttachmentAttempts.readAttempt(transactions, request.getAttachment())));
       case FIRST_ATTEMPTS ->
           readTransactions(
               (transactions, _) -> {

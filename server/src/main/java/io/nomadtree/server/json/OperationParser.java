@@ -65,6 +65,10 @@ public final class OperationParser {
   }
 
   private void appendOperation(Arguments json) {
+    if (json.getText("op").equals("attach")) {
+      sink.appendAttachment(NodeId.of(getNode(json, "node")), json.getText("field"), json);
+      return;
+    }
     NodeId createdNode = sink.appendOperation(parseOperation(json).build());
     if (createdNode != null
         && json.hasValue("as")
@@ -125,7 +129,7 @@ public final class OperationParser {
           throw Arguments.createMalformed(
               "unknown op \""
                   + kind
-                  + "\"; expected insert, ensure, set, repoint, move, rename, add, max, min, expect, expectChildren, delete or merge");
+                  + "\"; expected insert, ensure, set, attach, repoint, move, rename, add, max, min, expect, expectChildren, delete or merge");
     };
   }
 

@@ -15,6 +15,9 @@ public interface OperationSink {
   /** Adds {@code operation}, and returns the node that an insert or ensure yields. */
   @Nullable NodeId appendOperation(Operation operation);
 
+  /** Adds the {@code attach} operation {@code json}, whose other keys depend on the sink. */
+  void appendAttachment(NodeId node, String field, Arguments json);
+
   /** Returns the random bits of a new placement key. */
   long nextRandomLong();
 }

@@ -20,6 +20,7 @@ import io.nomadtree.server.network.CertificateMonitor;
 import io.nomadtree.server.network.TcpTransport;
 import io.nomadtree.server.network.TlsFiles;
 import io.nomadtree.server.objectstore.ObjectStore;
+import io.nomadtree.server.office.AttachmentRoutes;
 import io.nomadtree.server.office.BackOffice;
 import io.nomadtree.server.recovery.SalvageService;
 import io.nomadtree.server.relay.RelayTransport;
@@ -46,6 +47,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -196,6 +198,8 @@ final class Node implements AutoCloseable {
     ClusterMonitor monitor = new ClusterMonitor(service, environment, transport);
     SalvageService salvage =
         new SalvageService(nodeId, replication, service.getTopology(), environment.getBulkPool());
+    AttachmentRoutes attachments =
+        new AttachmentRoutes(service, service.getReadServices(), openAttachmentStore());
     ApiServer api =
         closeAtShutdown(
             new ApiServer(
@@ -210,6 +214,7 @@ final class Node implements AutoCloseable {
                                     service::queryIndex)),
                             new RepairEndpoints(salvage, key).listEndpoints(),
                             new ClusterEndpoints(service.getTopology()).listEndpoints(),
+                            attachments.listEndpoints(),
                             monitor.listEndpoints())
                         .flatMap(List::stream)
                         .toList(),
@@ -219,6 +224,7 @@ final class Node implements AutoCloseable {
                             service.getNotices(),
                             service.getArchiveGate())
                         .listEndpoints(),
+                    attachments.listByteEndpoints(),
                     watches::watch,
                     address ->
                         createFailureCheck(service.getTopology().getMap(), replication, address),
@@ -286,6 +292,14 @@ final class Node implements AutoCloseable {
       shutdownSteps.add(store);
     }
     return settings;
+  }
+
+  /** It has threads of its own, so that no attachment delays the archive or a download. */
+  private @Nullable ObjectStore openAttachmentStore() throws IOException {
+    ArchiveConfiguration archive = configuration.archive();
+    ObjectStore store =
+        archive == null ? null : archive.openSettings(Thread::startVirtualThread).store();
+    return store == null ? null : closeAtShutdown(store);
   }
 
   /** The addresses of the founding nodes come from this node's configuration. */

@@ -41,7 +41,10 @@ public final class BackOffice {
         createEndpoint(
             "POST /v1/transact",
             (cluster, request) ->
-                OnlineTransaction.transact(cluster, request, idempotencyKeys, archiveGate)),
+                AttachmentRoutes.addValues(
+                    cluster,
+                    request,
+                    OnlineTransaction.transact(cluster, request, idempotencyKeys, archiveGate))),
         createEndpoint("GET /v1/tree", TreeRequests::readTree),
         createEndpoint("GET /v1/nodes", TreeRequests::readNodes),
         createEndpoint("GET /v1/history", TreeRequests::readHistory),

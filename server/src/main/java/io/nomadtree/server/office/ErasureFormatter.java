@@ -65,6 +65,9 @@ final class ErasureFormatter {
       addCopy(
           pending, "history", "The shards are rewriting the history and the stored transactions.");
     }
+    if (report.getHasPendingAttachments()) {
+      addCopy(pending, "attachments", "The content of any erased attachments is being deleted.");
+    }
     if (progress.getPurgedAt() == 0) {
       ArrayNode nodes =
           addCopy(pending, "files", "The nodes have yet to remove the old data from their files.")

@@ -1,5 +1,6 @@
 package io.nomadtree.server.office;
 
+import io.nomadtree.core.Attachment;
 import io.nomadtree.core.Hashes;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.NodeNames;
@@ -17,14 +18,17 @@ import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.Operation;
 import io.nomadtree.protocol.OperationKind;
 import io.nomadtree.protocol.Redirect;
+import io.nomadtree.protocol.SetField;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.server.auth.Grants;
+import io.nomadtree.server.json.Arguments;
 import io.nomadtree.server.json.OperationSink;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -183,6 +187,20 @@ final class ServerDraft implements OperationSink, Replayer.Draft {
             ? operation
             : Operations.pinReferences(operation, transaction.getBase()),
         /* isConsented= */ false);
+  }
+
+  /** The caller uploads the content afterwards. */
+  @Override
+  public void appendAttachment(NodeId node, String field, Arguments json) {
+    json.allowKeys("op", "node", "field", "sha256", "size");
+    String sha256 = json.getText("sha256").toLowerCase(Locale.ROOT);
+    int size = Arguments.toCount(json.getValue("size"), "\"size\"");
+    SetField.Builder set =
+        SetField.newBuilder()
+            .setNode(node.toBytes())
+            .setField(field)
+            .setValue(new Attachment(sha256, size, node, field).toValue());
+    appendOperation(Operation.newBuilder().setSet(set).build());
   }
 
   /** As {@link #appendOperation}, but pinned references keep their timestamps. */

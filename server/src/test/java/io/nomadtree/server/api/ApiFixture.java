@@ -50,6 +50,7 @@ final class ApiFixture implements AutoCloseable {
             new Routes(
                 List.of(),
                 List.of(),
+                List.of(),
                 (_, _, _) -> new CompletableFuture<>(),
                 _ -> () -> false,
                 cors),

@@ -1,0 +1,110 @@
+package io.nomadtree.client.state;
+
+import io.nomadtree.client.store.LocalAttachment;
+import io.nomadtree.core.Attachment;
+import io.nomadtree.protocol.TransactionId;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An attachment whose content was in a store when this object was made. An erasure can delete it at
+ * any time. Internal to the SDK; thread-safe.
+ */
+public final class HeldAttachment {
+  private final LocalState local;
+  private final OutboxAttachments attachments;
+  private final String key;
+  private final LocalAttachment record;
+  private final int epoch;
+  private final boolean isStored;
+  private final boolean hasVerdict;
+
+  private HeldAttachment(
+      LocalState local,
+      SubjectStores.SubjectStore store,
+      Map.Entry<String, LocalAttachment> entry) {
+    this.local = local;
+    attachments = store.outbox().attachments;
+    key = entry.getKey();
+    record = entry.getValue();
+    epoch = store.store().readState().getEpoch();
+    isStored = attachments.isStored(record);
+    hasVerdict = record.getSequence() <= store.outbox().getLastDecidedSequence();
+  }
+
+  /** Returns the attachments of the current token's subject, in queue order. */
+  public static List<HeldAttachment> listAll(LocalState local) {
+    SubjectStores.SubjectStore store = local.getCurrentStore();
+    return local.runLocked(
+        () -> {
+          List<HeldAttachment> held = new ArrayList<>();
+          for (var entry : store.outbox().attachments.getRecordsByKey().entrySet()) {
+            held.add(new HeldAttachment(local, store, entry));
+          }
+          return held;
+        });
+  }
+
+  public Attachment getAttachment() {
+    return Attachment.parse(record.getAttachment());
+  }
+
+  public TransactionId getTransaction() {
+    return record.getTransaction();
+  }
+
+  public boolean isStored() {
+    return isStored;
+  }
+
+  public boolean isDamaged() {
+    return record.getIsDamaged();
+  }
+
+  public boolean hasVerdict() {
+    return hasVerdict;
+  }
+
+  /** Returns null if the attachment has been deleted. */
+  public byte @Nullable [] readContent(int offset, int byteCount) {
+    return local.<byte @Nullable []>runLocked(
+        () -> exists() ? attachments.readContent(key, offset, byteCount) : null);
+  }
+
+  /** Returns whether the content has its hash. If it is there and has not, records the damage. */
+  public boolean verifyContent() {
+    return local.runLocked(
+        () -> {
+          boolean isIntact = exists() && attachments.isIntact(key, getAttachment());
+          if (isIntact == record.getIsDamaged()) {
+            updateRecord(changed -> changed.setIsDamaged(!isIntact));
+          }
+          return isIntact;
+        });
+  }
+
+  public void markStored(long timestamp) {
+    local.runExclusive(
+        () ->
+            updateRecord(
+                changed -> changed.setStoredAt(timestamp).setStoredEpoch(epoch).clearIsDamaged()));
+  }
+
+  public void delete() {
+    local.runExclusive(() -> attachments.delete(key));
+  }
+
+  private boolean exists() {
+    return attachments.getRecordsByKey().containsKey(key);
+  }
+
+  private void updateRecord(UnaryOperator<LocalAttachment.Builder> change) {
+    LocalAttachment current = attachments.getRecordsByKey().get(key);
+    if (current != null) {
+      attachments.writeRecord(key, change.apply(current.toBuilder()).build());
+    }
+  }
+}

@@ -1,0 +1,331 @@
+package io.nomadtree.integration.office;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.nomadtree.client.Device;
+import io.nomadtree.client.LiveSync;
+import io.nomadtree.client.ServerClient;
+import io.nomadtree.client.TransactionBuilder;
+import io.nomadtree.client.connection.ClientOptions;
+import io.nomadtree.core.Attachment;
+import io.nomadtree.core.Hashes;
+import io.nomadtree.core.NodeId;
+import io.nomadtree.core.Placement;
+import io.nomadtree.core.TransactionIds;
+import io.nomadtree.integration.commands.CommandResult;
+import io.nomadtree.integration.device.ClusterTestBase;
+import io.nomadtree.protocol.TransactionId;
+import io.nomadtree.server.attachment.UploadName;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.URLEncoder;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Function;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Attachments through the Java SDK, the JSON API and the commands, with grants and erasures. */
+class AttachmentTest extends OfficeTestBase {
+  private static final byte[] PHOTO = createContent(300_000);
+
+  /** A transaction and the value that it has attached. */
+  private record Saved(String transaction, Attachment attachment) {}
+
+  @Test
+  void reachesOtherDevicesOnDemand() {
+    Device rep = openDevice(west);
+    Saved saved = attach(rep, "~/west/acme", PHOTO);
+    rep.sync(SYNC_TIMEOUT);
+    Device manager = openDevice(admin);
+    Attachment attachment =
+        manager.read(view -> view.getNode(topPath + "/west/acme").getAttachment("photo"));
+    assertThat(attachment).isEqualTo(saved.attachment);
+    assertFails(() -> manager.readAttachment(attachment), "has not been uploaded yet");
+
+    assertThat(rep.uploadAttachments(SYNC_TIMEOUT).pendingCount()).isZero();
+
+    assertThat(manager.readAttachment(attachment)).isEqualTo(PHOTO);
+  }
+
+  @Test
+  void liveSyncUploadsIt() throws Exception {
+    Device rep = openDevice(west);
+    List<RuntimeException> failures = new CopyOnWriteArrayList<>();
+    try (LiveSync _ = rep.startLiveSync(failures::add)) {
+      for (byte[] content : List.of(PHOTO, createContent(10))) {
+        Saved saved = attach(rep, "~/west/acme", content);
+        waitUntil(() -> rep.getPendingAttachments().isEmpty());
+        assertThat(download(admin, saved.attachment)).isEqualTo(content);
+      }
+    }
+    assertThat(failures).isEmpty();
+  }
+
+  @Test
+  void followsTheGrantsOfItsNodeAndNoCopyOfItsValue() {
+    Saved saved = attachAndUpload(openDevice(admin), "~/east/bolt");
+    Attachment secret = saved.attachment;
+    Attachment sameHash =
+        new Attachment(
+            secret.sha256(), secret.size(), NodeId.parse(admin.getId("~/west/acme")), "photo");
+    west.commit(
+        formatSet("~/west/acme", "copy", "'" + secret + "'"),
+        formatSet("~/west/acme", "photo", "'" + sameHash + "'"));
+
+    assertFails(() -> download(west, secret), "no read grant");
+    assertFails(() -> download(west, sameHash), "has not been uploaded yet");
+    assertThat(post(west, saved, 0, PHOTO).body()).contains("belongs to another token subject");
+
+    admin.commit(formatMove("~/east/bolt", "~/west"));
+    assertThat(download(west, secret)).isEqualTo(PHOTO);
+    admin.commit(formatMove("~/west/bolt", "~/east"));
+    assertFails(() -> download(west, secret), "no read grant");
+  }
+
+  @Test
+  void staysInTheInboxAndFollowsTheRetry() throws Exception {
+    ApiCaller east = new ApiCaller(admin.url(), issueToken("east", Duration.ofHours(1)), topPath);
+    Device rep = openDevice(west);
+    String acme = admin.getId("~/west/acme");
+    Saved saved = attach(rep, "~/west/acme", PHOTO);
+    admin.commit("{'op':'delete','node':'~/west/acme'}");
+    syncAndUpload(rep);
+    assertThat(rep.getRefusals()).hasSize(1);
+    assertThat(download(admin, saved.attachment)).isEqualTo(PHOTO);
+    assertFails(() -> download(east, saved.attachment), "no read grant");
+
+    admin.post(
+        "/v1/inbox/retry",
+        "{'transaction':'%s','redirects':{'%s':'~/east/bolt'}}",
+        saved.transaction,
+        acme);
+    assertThat(admin.get("/v1/tree?node=~/east/bolt").at("/node/fields/photo").asText())
+        .isEqualTo(saved.attachment.toString());
+    assertThat(download(east, saved.attachment)).isEqualTo(PHOTO);
+
+    erase("'node':'~/east/bolt','fields':['photo']");
+    assertThat(hasStoredObjects(saved.attachment)).isFalse();
+    syncAndUpload(rep);
+    assertFails(() -> rep.readAttachment(saved.attachment), "has been erased");
+  }
+
+  @Test
+  void erasureRemovesStoredPartialAndLateContentButNoLaterOne() throws Exception {
+    Device rep = openDevice(west);
+    Device lateRep = openDevice(west);
+    Saved stored = attachAndUpload(rep, "~/west/acme");
+    byte[] other = createContent(50_000);
+    Saved partial = transact("photo", other);
+    assertThat(post(west, partial, 0, Arrays.copyOf(other, 5000)).body()).contains("incomplete");
+    Saved signature = transact("signature", PHOTO);
+    post(west, signature, 0, PHOTO);
+    Saved late = attach(lateRep, "~/west/acme", createContent(100));
+
+    erase("'node':'~/west/acme','fields':['photo']");
+
+    assertThat(post(west, partial, 0, other).body()).contains("unused");
+    for (Device device : List.of(rep, lateRep)) {
+      device.sync(SYNC_TIMEOUT);
+      assertThat(device.getPendingAttachments()).isEmpty();
+    }
+    assertFails(() -> rep.readAttachment(stored.attachment), "has been erased");
+    assertFails(() -> lateRep.readAttachment(late.attachment), "has been erased");
+    assertThat(getDirectory(stored.attachment).toFile().list()).hasSize(1);
+    assertThat(download(west, signature.attachment)).isEqualTo(PHOTO);
+
+    assertThat(attachAndUpload(rep, "~/west/acme").attachment).isEqualTo(stored.attachment);
+    erase("'node':'~/west/acme','fields':['signature']");
+    assertThat(download(west, stored.attachment)).isEqualTo(PHOTO);
+    assertFails(() -> download(west, signature.attachment), "has been erased");
+  }
+
+  @Test
+  void erasureRemovesDismissedWorkBelowTheNodeAndSparesRetriedWork() throws Exception {
+    Device rep = openDevice(west);
+    String acme = admin.getId("~/west/acme");
+    Saved dismissed = attachToNewVisit(rep);
+    Saved retried = attachToNewVisit(rep);
+    admin.commit("{'op':'delete','node':'~/west/acme'}");
+    rep.sync(SYNC_TIMEOUT);
+    assertThat(post(west, dismissed, 0, PHOTO).body()).contains("stored");
+    admin.post("/v1/inbox/dismiss", "{'transaction':'%s'}", dismissed.transaction);
+    admin.post(
+        "/v1/inbox/retry",
+        "{'transaction':'%s','redirects':{'%s':'~/west'}}",
+        retried.transaction,
+        acme);
+
+    erase("'node':'" + acme + "'");
+    syncAndUpload(rep);
+
+    assertThat(hasStoredObjects(dismissed.attachment)).isFalse();
+    assertFails(() -> rep.readAttachment(dismissed.attachment), "no read grant");
+    assertThat(download(west, retried.attachment)).isEqualTo(PHOTO);
+  }
+
+  @Test
+  void jsonApiResumesAndChecksAnUpload() throws Exception {
+    byte[] content = createContent(9_000_000);
+    Saved saved = transact("photo", content);
+    byte[] start = Arrays.copyOf(content, 5000);
+    byte[] rest = Arrays.copyOfRange(content, 4096, content.length);
+
+    assertThat(post(west, saved, 0, new byte[100]).body()).contains("only the last part");
+    assertThat(post(west, saved, 4097, rest).body()).contains("offset 4097 and 8995904 bytes");
+    assertThat(post(west, new Saved("ab".repeat(16), saved.attachment), 0, start).body())
+        .contains("deferred");
+    post(west, saved, 0, new byte[5000]);
+    assertThat(finishUpload(saved, post(west, saved, 4096, rest))).contains("has SHA-256");
+    assertThat(post(west, saved, 0, new byte[0]).body()).contains("\"offset\":0");
+    post(west, saved, 0, start);
+    assertThat(post(admin, saved, 0, new byte[0]).body()).contains("\"offset\":5000");
+    assertThat(finishUpload(saved, post(west, saved, 4096, rest))).contains("stored");
+
+    HttpRequest get = west.createRequest(formatTarget(saved.attachment.toString())).build();
+    assertThat(ApiCaller.HTTP.send(get, HttpResponse.BodyHandlers.ofByteArray()).body())
+        .isEqualTo(content);
+    assertFails(() -> west.get("%s", formatTarget("photo.jpg")), "is not an attachment");
+    assertFails(
+        () -> west.transact("large", formatAttach("photo", "ab".repeat(32), 104_857_601)),
+        "LIMIT_EXCEEDED");
+    assertFails(() -> west.transact("hash", formatAttach("photo", "ab", 1)), "64 lower-case");
+  }
+
+  @Test
+  void commandsPutAndGetAFile(@TempDir Path directory) throws IOException {
+    Path input = Files.write(directory.resolve("input.jpg"), PHOTO);
+    Path output = directory.resolve("output.jpg");
+    String node = topPath + "/west/acme";
+
+    String value = runAttachments("put", node, "photo", input).assertSuccess().strip();
+
+    runAttachments("get", node, "photo", "-o", output).assertSuccess();
+    assertThat(output).hasBinaryContent(PHOTO);
+    Files.delete(output);
+    runAttachments("get", value, "-o", output).assertSuccess();
+    assertThat(output).hasBinaryContent(PHOTO);
+    runAttachments("get", node, "phone", "-o", output).assertFailure(1, "holds no attachment");
+    runAttachments("put", node, "photo", directory).assertFailure(1, "is not a file");
+  }
+
+  private static CommandResult runAttachments(Object... arguments) {
+    List<Object> all = new ArrayList<>(List.of("attachments"));
+    all.addAll(List.of(arguments));
+    all.addAll(List.of("--cluster", ClusterTestBase.getSharedDirectory()));
+    return CommandResult.runCommand(all.toArray());
+  }
+
+  private static byte[] createContent(int size) {
+    byte[] content = new byte[size];
+    new Random(size).nextBytes(content);
+    return content;
+  }
+
+  private Saved attach(Device device, String path, byte[] content) {
+    return save(device, tx -> tx.attach(tx.resolve(admin.expand(path)), "photo", content));
+  }
+
+  private Saved attachToNewVisit(Device device) {
+    return save(
+        device,
+        tx ->
+            tx.attach(
+                tx.insert(tx.resolve(topPath + "/west/acme"), "", Map.of(), Placement.SPREAD),
+                "photo",
+                PHOTO));
+  }
+
+  private static Saved save(Device device, Function<TransactionBuilder, Attachment> body) {
+    List<Attachment> attached = new ArrayList<>();
+    TransactionId id = device.transact(tx -> attached.add(body.apply(tx))).id();
+    return new Saved(TransactionIds.format(id), attached.getFirst());
+  }
+
+  private Saved attachAndUpload(Device device, String path) {
+    Saved saved = attach(device, path, PHOTO);
+    syncAndUpload(device);
+    return saved;
+  }
+
+  private static void syncAndUpload(Device device) {
+    assertThat(device.sync(SYNC_TIMEOUT).isComplete()).isTrue();
+    assertThat(device.uploadAttachments(SYNC_TIMEOUT).pendingCount()).isZero();
+  }
+
+  private static String formatAttach(String field, String sha256, int size) {
+    return "{'op':'attach','node':'~/west/acme','field':'%s','sha256':'%s','size':%d}"
+        .formatted(field, sha256, size);
+  }
+
+  private Saved transact(String field, byte[] content) {
+    String sha256 = HexFormat.of().formatHex(Hashes.createSha256().digest(content));
+    JsonNode verdict = west.transact(field, formatAttach(field, sha256, content.length));
+    return new Saved(
+        verdict.get("transaction").asText(),
+        Attachment.parse(verdict.at("/attachments/0").asText()));
+  }
+
+  private static String formatTarget(String value) {
+    return "/v1/attachments/content?attachment=" + URLEncoder.encode(value, StandardCharsets.UTF_8);
+  }
+
+  private static HttpResponse<String> post(ApiCaller caller, Saved saved, int offset, byte[] part) {
+    String target =
+        "%s&transaction=%s&offset=%d"
+            .formatted(formatTarget(saved.attachment.toString()), saved.transaction, offset);
+    return ApiCaller.exchange(
+        caller.createRequest(target).POST(HttpRequest.BodyPublishers.ofByteArray(part)).build());
+  }
+
+  /** Asks again while the node is checking the hash. */
+  private String finishUpload(Saved saved, HttpResponse<String> lastReply) {
+    String reply = lastReply.body();
+    while (reply.contains("\"incomplete\",\"offset\":" + saved.attachment.size())) {
+      reply = post(west, saved, 0, new byte[0]).body();
+    }
+    return reply;
+  }
+
+  private byte[] download(ApiCaller caller, Attachment attachment) {
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    try (ServerClient server =
+        new ServerClient(ClientOptions.of(cluster.getUrls(), caller.token()))) {
+      server.downloadAttachment(attachment, output);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return output.toByteArray();
+  }
+
+  private void erase(String target) throws Exception {
+    String id = admin.post("/v1/erasures/create", "{%s,'reason':'T-1'}", target).get("id").asText();
+    waitUntil(
+        () ->
+            admin.get("/v1/erasures/report?id=%s", id).findValuesAsText("copy").stream()
+                .noneMatch(List.of("history", "attachments")::contains));
+  }
+
+  private static Path getDirectory(Attachment attachment) {
+    return ClusterTestBase.getSharedDirectory()
+        .resolve("archive")
+        .resolve(UploadName.getNodeDirectory(attachment.node()));
+  }
+
+  private static boolean hasStoredObjects(Attachment attachment) {
+    return Files.exists(getDirectory(attachment));
+  }
+}

@@ -1,0 +1,170 @@
+package io.nomadtree.server.erasure;
+
+import io.nomadtree.core.Attachment;
+import io.nomadtree.server.attachment.AttachmentStore;
+import io.nomadtree.server.attachment.AttachmentWork;
+import io.nomadtree.server.attachment.UploadName;
+import io.nomadtree.server.objectstore.ObjectStore;
+import io.nomadtree.server.proto.AttachmentManifest;
+import io.nomadtree.server.proto.StoredErasure;
+import io.nomadtree.server.redaction.Redaction;
+import io.nomadtree.server.rpc.ShardRouter;
+import io.nomadtree.server.shard.Leadership;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Deletes the attachments of erased values, after each sweep of the history, for one erasure at a
+ * time. Confined to the scheduler of the root's shard.
+ */
+final class AttachmentSweep {
+  private static final CompletableFuture<Void> DONE = CompletableFuture.completedFuture(null);
+
+  /** The deletion for {@code erasure}, in the state that it had at the start. */
+  private record Job(StoredErasure erasure, CompletableFuture<Void> completion) {}
+
+  private final Leadership leadership;
+  private final ErasureRegistry registry;
+  private final ShardRouter router;
+  private final ErasureArchive archive;
+  private @Nullable Job job;
+
+  AttachmentSweep(
+      Leadership leadership, ErasureRegistry registry, ShardRouter router, ErasureArchive archive) {
+    this.leadership = leadership;
+    this.registry = registry;
+    this.router = router;
+    this.archive = archive;
+  }
+
+  boolean hasWork() {
+    return !registry.listErasures(this::isPending).isEmpty();
+  }
+
+  boolean isPending(StoredErasure erasure) {
+    return archive.findStore() != null
+        && erasure.getProgress().getRewrittenAt() != 0
+        && erasure.getProgress().getCompletedAt() == 0
+        && !erasure.getProgress().getHasDeletedAttachments();
+  }
+
+  /** Starts or polls a deletion, and records one that has ended. */
+  CompletableFuture<Void> poll() {
+    Job current = job;
+    if (current != null) {
+      if (!current.completion.isDone()) {
+        return DONE;
+      }
+      job = null;
+      return current.completion.thenCompose(_ -> recordDeletion(current.erasure));
+    }
+    // An upload notices an erasure only once its shard knows `through`.
+    List<StoredErasure> due =
+        registry.listErasures(
+            each ->
+                isPending(each) && each.getThrough() != 0 && each.getProgress().getIsInstalled());
+    if (!due.isEmpty()) {
+      ObjectStore objects = Objects.requireNonNull(archive.findStore());
+      job =
+          new Job(
+              due.getFirst(),
+              deleteAttachments(
+                  new AttachmentStore(objects), registry.loadRedaction(due.getFirst())));
+    }
+    return DONE;
+  }
+
+  private CompletableFuture<Void> recordDeletion(StoredErasure started) {
+    StoredErasure erasure = registry.getErasure(started.getId());
+    boolean hasSweptSince =
+        erasure.getRevision() != started.getRevision()
+            || erasure.getProgress().getIsClosed() != started.getProgress().getIsClosed();
+    return hasSweptSince
+        ? DONE
+        : registry.updateProgress(erasure, progress -> progress.setHasDeletedAttachments(true));
+  }
+
+  private CompletableFuture<Void> deleteAttachments(AttachmentStore store, Redaction redaction) {
+    Set<String> directories =
+        redaction.listNodes().stream()
+            .map(UploadName::getNodeDirectory)
+            .collect(Collectors.toSet());
+    return registry
+        .runInOrder(
+            redaction.getErasure().getPlacementKeysList(),
+            key ->
+                store
+                    .objects()
+                    .listDirectory(UploadName.getPartitionDirectory(key))
+                    .thenCompose(
+                        names ->
+                            registry.runInOrder(
+                                names.stream().filter(directories::contains).toList(),
+                                directory -> sweepNode(store, redaction, directory))))
+        .thenCompose(_ -> store.objects().listDirectory(UploadName.FAILED_DIRECTORY))
+        .thenCompose(
+            markers ->
+                registry.runInOrder(markers, marker -> sweepFailedWork(store, redaction, marker)));
+  }
+
+  private CompletableFuture<Void> sweepNode(
+      AttachmentStore store, Redaction redaction, String directory) {
+    return store
+        .objects()
+        .listDirectory(directory)
+        .thenCompose(
+            names ->
+                registry.runInOrder(
+                    names.stream()
+                        .map(UploadName::find)
+                        .filter(upload -> upload != null && isErased(redaction, upload))
+                        .distinct()
+                        .toList(),
+                    upload -> store.deleteUpload(upload, leadership)));
+  }
+
+  private static boolean isErased(Redaction redaction, UploadName upload) {
+    return upload.timestamp() <= redaction.getThrough()
+        && (redaction.isWhole()
+            || redaction.getErasure().getFieldsList().stream().anyMatch(upload::hasField));
+  }
+
+  /** Failed work can name a node that has never existed, and its retry can write another node. */
+  private CompletableFuture<Void> sweepFailedWork(
+      AttachmentStore store, Redaction redaction, String markerName) {
+    UploadName upload = UploadName.find(markerName);
+    if (upload == null) {
+      return DONE;
+    }
+    return store
+        .objects()
+        .getObject(markerName)
+        .thenComposeAsync(
+            bytes -> {
+              if (bytes.isEmpty()) {
+                return DONE;
+              }
+              AttachmentManifest marker = AttachmentStore.parseManifest(markerName, bytes.get());
+              Attachment attachment = Attachment.parse(marker.getAttachment());
+              return AttachmentWork.load(router, marker.getTransaction(), attachment)
+                  .thenComposeAsync(
+                      work ->
+                          isErased(redaction, attachment, work)
+                              ? store.deleteUpload(upload, leadership)
+                              : DONE,
+                      leadership);
+            },
+            leadership);
+  }
+
+  private static boolean isErased(Redaction redaction, Attachment attachment, AttachmentWork work) {
+    return (!work.isUndecided() && !work.usesValue())
+        || (work.last().getTimestamp() <= redaction.getThrough()
+            && work.listRedirectTargets().stream()
+                .anyMatch(node -> redaction.erasesField(node, attachment.field())));
+  }
+}

@@ -1,0 +1,192 @@
+package io.nomadtree.server.office;
+
+import static io.nomadtree.server.office.ClusterAccess.await;
+
+import com.google.protobuf.ByteString;
+import io.nomadtree.core.Attachment;
+import io.nomadtree.core.NodeId;
+import io.nomadtree.core.NomadtreeException;
+import io.nomadtree.core.TransactionIds;
+import io.nomadtree.protocol.ErrorCode;
+import io.nomadtree.protocol.TransactionId;
+import io.nomadtree.protocol.UploadAttachmentRequest;
+import io.nomadtree.protocol.UploadAttachmentResponse;
+import io.nomadtree.protocol.UploadAttachmentResponse.Status;
+import io.nomadtree.server.attachment.AttachmentStore;
+import io.nomadtree.server.attachment.AttachmentWork;
+import io.nomadtree.server.attachment.UploadName;
+import io.nomadtree.server.json.Arguments;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Stores the content of an attachment that a stored transaction writes. That transaction has been
+ * judged by the grants and rules, and an erasure redacts it, so an upload needs no rights of its
+ * own. Thread-safe; the methods block.
+ */
+final class AttachmentUploads {
+  /** Below the time for which an SDK waits for a reply. */
+  private static final long MAX_COMPLETION_WAIT_MILLIS = 1500;
+
+  private record Upload(
+      ClusterAccess cluster,
+      Attachment attachment,
+      TransactionId transaction,
+      UploadName name,
+      AttachmentWork work) {}
+
+  private final AttachmentStore store;
+
+  /** The running checks of a hash. Each yields what {@link AttachmentStore#completeUpload} does. */
+  private final Map<UploadName, CompletableFuture<Integer>> completions = new ConcurrentHashMap<>();
+
+  AttachmentUploads(AttachmentStore store) {
+    this.store = store;
+  }
+
+  UploadAttachmentResponse upload(ClusterAccess cluster, UploadAttachmentRequest request) {
+    Attachment attachment = Attachment.parse(request.getAttachment());
+    TransactionId transaction = TransactionIds.parse(request.getTransaction());
+    checkRange(
+        attachment, Integer.toUnsignedLong(request.getOffset()), request.getContent().size());
+    AttachmentWork work =
+        await(AttachmentWork.load(cluster.reads().router(), transaction, attachment));
+    if (work.first().getTimestamp() != 0
+        && !cluster.principal().isAdministrator()
+        && !work.first().getAuthor().equals(cluster.principal().subject())) {
+      throw new NomadtreeException(
+          ErrorCode.NOT_AUTHORIZED,
+          "transaction " + request.getTransaction() + " belongs to another token subject");
+    }
+    UploadName name = UploadName.of(attachment, work.first().getTimestamp());
+    Upload upload = new Upload(cluster, attachment, transaction, name, work);
+    if (work.isUndecided()) {
+      return createReply(Status.DEFERRED).build();
+    }
+    if (!work.usesValue() || isErased(upload)) {
+      return createReply(Status.UNUSED).build();
+    }
+    UploadAttachmentResponse.Builder reply =
+        storeContent(upload, request.getOffset(), request.getContent());
+    return (deleteIfErased(upload) ? createReply(Status.UNUSED) : reply).build();
+  }
+
+  /** Stores an object of a backup, unless its attachment has been erased since. */
+  void restoreObject(ClusterAccess cluster, String objectName, ByteString content) {
+    UploadName name = UploadName.find(objectName);
+    if (name == null || objectName.endsWith("/")) {
+      throw Arguments.createMalformed("\"" + objectName + "\" is no object of an attachment");
+    }
+    List<NodeId> nodes = List.of(name.node());
+    if (!isErased(cluster, name, nodes, name.timestamp())) {
+      await(store.objects().putObject(objectName, content));
+      if (isErased(cluster, name, nodes, name.timestamp())) {
+        await(store.deleteUpload(name, cluster.executor()));
+      }
+    }
+  }
+
+  private UploadAttachmentResponse.Builder storeContent(
+      Upload upload, int offset, ByteString content) {
+    int size = upload.attachment.size();
+    if (offset == 0 && !content.isEmpty() && !upload.work.first().getIsCommitted()) {
+      store.markFailed(upload.name, upload.attachment, upload.transaction);
+    }
+    if (content.size() == size && size <= AttachmentStore.MAX_PART_BYTES) {
+      store.storeWhole(upload.name, upload.attachment, upload.transaction, content);
+      return createStoredReply(upload);
+    }
+    store.storeParts(upload.name, offset, content);
+    if (!content.isEmpty() && offset + content.size() < size) {
+      return createReply(Status.INCOMPLETE).setOffset(offset + content.size());
+    }
+    int storedBytes =
+        await(
+            startCompletion(upload)
+                .copy()
+                .completeOnTimeout(-1, MAX_COMPLETION_WAIT_MILLIS, TimeUnit.MILLISECONDS));
+    return storedBytes == size
+        ? createStoredReply(upload)
+        : createReply(Status.INCOMPLETE).setOffset(storedBytes < 0 ? size : storedBytes);
+  }
+
+  /** It goes on after the request, so that a slow store cannot make each attempt time out. */
+  private CompletableFuture<Integer> startCompletion(Upload upload) {
+    return completions.computeIfAbsent(
+        upload.name,
+        name ->
+            CompletableFuture.supplyAsync(
+                () -> {
+                  try {
+                    int storedBytes =
+                        store.completeUpload(name, upload.attachment, upload.transaction);
+                    return deleteIfErased(upload) ? 0 : storedBytes;
+                  } finally {
+                    completions.remove(name);
+                  }
+                },
+                upload.cluster.executor()));
+  }
+
+  /** Call it after a write, which can have followed the erasure's own deletion. */
+  private boolean deleteIfErased(Upload upload) {
+    boolean isErased = isErased(upload);
+    if (isErased) {
+      await(store.deleteUpload(upload.name, upload.cluster.executor()));
+    }
+    return isErased;
+  }
+
+  private static boolean isErased(Upload upload) {
+    AttachmentWork work = upload.work;
+    // Without its operations, it is unknown which values the redaction of late work has removed.
+    boolean isUnknown = work.last().getIsPruned() && work.last().getIsRedacted();
+    return isErased(
+            upload.cluster,
+            upload.name,
+            List.of(upload.name.node()),
+            isUnknown ? 0 : upload.name.timestamp())
+        || isErased(
+            upload.cluster, upload.name, work.listRedirectTargets(), work.last().getTimestamp());
+  }
+
+  private static boolean isErased(
+      ClusterAccess cluster, UploadName name, List<NodeId> nodes, long timestamp) {
+    return await(ErasureRequests.createCalls(cluster).readMarksOfCommit(nodes, timestamp)).stream()
+        .anyMatch(
+            mark ->
+                mark.getFieldsCount() == 0
+                    || mark.getFieldsList().stream().anyMatch(name::hasField));
+  }
+
+  private static void checkRange(Attachment attachment, long offset, int byteCount) {
+    if (offset + byteCount > attachment.size()) {
+      throw Arguments.createMalformed(
+          "offset %d and %d bytes of content exceed the attachment's size of %d"
+              .formatted(offset, byteCount, attachment.size()));
+    }
+    if (byteCount > 0
+        && byteCount < Attachment.MIN_PART_BYTES
+        && offset + byteCount < attachment.size()) {
+      throw Arguments.createMalformed(
+          "the content has %d bytes, and ends before the attachment's size of %d; only the last part may have less than %d"
+              .formatted(byteCount, attachment.size(), Attachment.MIN_PART_BYTES));
+    }
+  }
+
+  private static UploadAttachmentResponse.Builder createStoredReply(Upload upload) {
+    return createReply(Status.STORED)
+        .setOffset(upload.attachment.size())
+        .setTimestamp(
+            Math.max(
+                upload.name.timestamp(),
+                upload.cluster.reads().clock().getTime().getCurrentTimestamp()));
+  }
+
+  private static UploadAttachmentResponse.Builder createReply(Status status) {
+    return UploadAttachmentResponse.newBuilder().setStatus(status);
+  }
+}
