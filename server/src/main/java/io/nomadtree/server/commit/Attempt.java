@@ -1,5 +1,6 @@
 package io.nomadtree.server.commit;
 
+import io.nomadtree.server.replication.CommitWitness;
 import com.google.protobuf.ByteString;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.NomadtreeException;
@@ -56,9 +57,13 @@ final class Attempt {
   /** The shards of such a round share this many times the remainder of that limit. */
   private static final int OPTIONAL_ANSWER_FACTOR = 4;
 
-  /** The attempt can commit {@code entry}. */
+  /**
+   * The attempt can commit {@code entry}.
+   *
+   * @param witnessNodeIdsByShard the participants that can learn of that commit from their own node
+   */
   record Proposal(
-      ShardEntry entry, List<Evaluator.Outcome> outcomes, @Nullable DeviceRecord device) {}
+      ShardEntry entry, List<Evaluator.Outcome> outcomes, @Nullable DeviceRecord device, Map<Integer, Integer> witnessNodeIdsByShard) {}
 
   /** A shard did not prepare. */
   static final class Blocked extends NomadtreeException {
@@ -123,6 +128,8 @@ final class Attempt {
   private final AncestorLoader ancestorLoader;
   private final Map<Integer, Integer> roundsByShard = new TreeMap<>();
   private final Map<Integer, Long> tokensByShard = new TreeMap<>();
+  private final Map<Integer, Integer> witnessNodeIdsByShard = new TreeMap<>();
+  private final boolean isDistant;
   private final CompletableFuture<Proposal> result = new CompletableFuture<>();
 
   /** The parts of the round in progress. */
@@ -149,7 +156,8 @@ final class Attempt {
     this.router = router;
     this.chainMemory = chainMemory;
     this.memoryReserver = memoryReserver;
-    shardMap = router.getShardMap();
+    isDistant = leadership.getLogLatency().isDistant();
+shardMap = router.getShardMap();
     ancestorLoader = new AncestorLoader(upload, router, shardMap, downShardIds);
     facts =
         new ReadSet(upload.chunk(), ancestorLoader::isShardDown, ancestorLoader::isShardBlocked);
@@ -283,9 +291,7 @@ final class Attempt {
     CompletableFuture<PrepareResponse> response =
         shardId == key.getShardId()
             ? Futures.composeOn(leadership.getExecutor(), () -> homeParticipant.prepare(request))
-            : router
-                .call(shardMap.getShard(shardId), ShardRequest.newBuilder().setPrepare(request))
-                .thenApply(ShardResponse::getPrepare);
+            : callParticipant(shardId, request, isDistant ? router.findWitness(shardId) : null);
     return response.handle(
         (answer, error) -> {
           if (error != null) {
@@ -303,6 +309,31 @@ final class Attempt {
           }
           return new Answer(shardId, answer);
         });
+  }
+
+  /** With a {@code witness}, the answer comes while its locks are being replicated. */
+  private CompletableFuture<PrepareResponse> callParticipant(
+      int shardId, PrepareRequest request, @Nullable CommitWitness witness) {
+    PrepareRequest sent =
+        witness == null
+            ? request
+            : request.toBuilder().setWitnessNodeId(router.getNodeId()).build();
+    return router
+        .call(shardMap.getShard(shardId), ShardRequest.newBuilder().setPrepare(sent))
+        .thenCompose(
+            response -> {
+              PrepareResponse answer = response.getPrepare();
+              if (witness == null || !answer.hasOfferedRound()) {
+                return CompletableFuture.completedFuture(answer);
+              }
+              return leadership
+                  .awaitWitness(witness, answer.getOfferedRound())
+                  .thenCompose(
+                      isCommitted ->
+                          isCommitted
+                              ? CompletableFuture.completedFuture(answer)
+                              : callParticipant(shardId, request, /* witness= */ null));
+            });
   }
 
   /** A base in the future counts as the present. */
@@ -361,6 +392,9 @@ final class Attempt {
     Objects.requireNonNull(shardRounds.get(answer.shardId)).addAnswers(answer.response);
     if (answer.shardId != key.getShardId()) {
       tokensByShard.put(answer.shardId, answer.response.getToken());
+      if (answer.response.getWitnessNodeId() != 0) {
+        witnessNodeIdsByShard.put(answer.shardId, answer.response.getWitnessNodeId());
+      }
     }
   }
 
@@ -401,7 +435,7 @@ final class Attempt {
     ShardEntry entry =
         new DecisionEncoder(upload.context(), shardMap)
             .encode(key, outcomes, tokensByShard, device);
-    result.complete(new Proposal(entry, outcomes, device));
+    result.complete(new Proposal(entry, outcomes, device, witnessNodeIdsByShard));
   }
 
   private void evaluateChunk(

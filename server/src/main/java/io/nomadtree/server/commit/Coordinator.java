@@ -102,7 +102,7 @@ public final class Coordinator {
         leadership.getState().getStore(),
         ShardKeys.getDecisionPrefix(),
         decision -> {
-          CompletableFuture<Void> applied = finisher.finish(decision);
+          CompletableFuture<Void> applied = finisher.finish(decision, Map.of());
           enqueue(decision.getHomeKey(), () -> applied);
         });
   }
@@ -413,11 +413,15 @@ public final class Coordinator {
   private void commit(
       Upload upload, Attempt.Proposal proposal, CompletableFuture<UploadResponse> result) {
     Decision decision = proposal.entry().getDecision();
-    leadership.whenDone(
+    CompletableFuture<Void> logged =
         leadership.append(
-            proposal.entry().toBuilder().addAllForgottenDecisions(finisher.takeFinished())),
+            proposal.entry().toBuilder().addAllForgottenDecisions(finisher.takeFinished()));
+    Map<Integer, CompletableFuture<?>> earlyCalls =
+        finisher.offerFinishes(decision, logged, proposal.witnessNodeIdsByShard());
+    leadership.whenDone(
+        logged,
         () -> {
-          CompletableFuture<Void> applied = finisher.finish(decision);
+          CompletableFuture<Void> applied = finisher.finish(decision, earlyCalls);
           runningAttempts.remove(decision.getAttempt());
           participant.releaseLocal(decision.getAttempt());
           UploadResponse response = createResponse(upload, proposal);

@@ -1,5 +1,7 @@
 package io.nomadtree.server.commit;
 
+import java.util.HashMap;
+import java.util.Map;
 import io.nomadtree.server.proto.AttemptKey;
 import io.nomadtree.server.proto.Decision;
 import io.nomadtree.server.proto.RemoteFinish;
@@ -43,13 +45,51 @@ final class DecisionFinisher {
     return finishing.contains(attempt);
   }
 
-  /** Completes on the scheduler once every participant that has writes has applied them. */
-  CompletableFuture<Void> finish(Decision decision) {
+  /**
+   * Sends the finishes of the decision that was just appended to the participants with a witness,
+   * without waiting for {@code logged}. The result gets those calls by shard, as they are made.
+   */
+  Map<Integer, CompletableFuture<?>> offerFinishes(
+      Decision decision,
+      CompletableFuture<Void> logged,
+      Map<Integer, Integer> witnessNodeIdsByShard) {
+    Map<Integer, CompletableFuture<?>> calls = new HashMap<>();
+    for (RemoteFinish remote : decision.getRemoteFinishesList()) {
+      Integer nodeId = witnessNodeIdsByShard.get(remote.getShardId());
+      if (nodeId != null) {
+        leadership.offerToWitness(
+            logged,
+            nodeId,
+            position -> {
+              if (!logged.isDone()) {
+                calls.put(
+                    remote.getShardId(),
+                    router.call(
+                        remote.getShardId(), createRequest(remote).setOfferedDecision(position)));
+              }
+            });
+      }
+    }
+    return calls;
+  }
+
+  /**
+   * Completes on the scheduler once every participant that has writes has applied them.
+   *
+   * @param earlyCalls from {@link #offerFinishes}
+   */
+  CompletableFuture<Void> finish(Decision decision, Map<Integer, CompletableFuture<?>> earlyCalls) {
     List<CompletableFuture<Void>> all = new ArrayList<>();
     List<CompletableFuture<Void>> writers = new ArrayList<>();
     for (RemoteFinish remote : decision.getRemoteFinishesList()) {
       CompletableFuture<Void> applied = new CompletableFuture<>();
-      send(remote, applied);
+      CompletableFuture<?> early = earlyCalls.get(remote.getShardId());
+      if (early == null) {
+        send(remote, applied);
+      } else {
+        Futures.onComplete(
+            early, leadership.getExecutor(), _ -> applied.complete(null), _ -> send(remote, applied));
+      }
       all.add(applied);
       if (!remote.getFinish().getWrites().isEmpty()) {
         writers.add(applied);
@@ -72,10 +112,14 @@ final class DecisionFinisher {
 
   private void send(RemoteFinish remote, CompletableFuture<Void> applied) {
     Futures.onComplete(
-        router.call(remote.getShardId(), ShardRequest.newBuilder().setFinish(remote.getFinish())),
+        router.call(remote.getShardId(), createRequest(remote)),
         leadership.getExecutor(),
         _ -> applied.complete(null),
         _ -> leadership.schedule(() -> send(remote, applied), RETRY_DELAY_MILLIS));
+  }
+
+  private static ShardRequest.Builder createRequest(RemoteFinish remote) {
+    return ShardRequest.newBuilder().setFinish(remote.getFinish());
   }
 
   private void forget(AttemptKey attempt) {

@@ -94,6 +94,10 @@ final class ActiveReplica {
     return idlePeriod;
   }
 
+  @Nullable CommitWitness getWitness() {
+    return driver == null || supervisor != null ? null : driver.getWitness();
+  }
+
   /** Returns 0 if the leader is unknown. */
   int getLeaderNodeId() {
     return driver == null ? 0 : driver.getLeaderNodeId();
@@ -142,6 +146,9 @@ final class ActiveReplica {
     switch (message.getBodyCase()) {
       case REQUESTS_VOUCHER, VOUCHER -> {}
       case REJOIN_REQUEST -> {
+        if (driver != null) {
+          driver.replaceWitness();
+        }
         rejoin.answerRequest(senderNodeId, message.getRejoinRequest());
         if (supervisor != null
             && session != null

@@ -106,6 +106,11 @@ final class FollowerTracker {
     return isCaughtUp;
   }
 
+  /** Returns whether the follower keeps up, so that it gets each new entry without an ack before. */
+  boolean isStreaming() {
+    return isCaughtUp && unansweredSequence == 0 && state.matchIndex() >= termStartIndex;
+  }
+
   boolean isWarmingUp() {
     return isWarmingUp;
   }

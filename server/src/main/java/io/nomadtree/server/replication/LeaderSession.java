@@ -1,5 +1,7 @@
 package io.nomadtree.server.replication;
 
+import java.util.function.Consumer;
+import io.nomadtree.server.replication.proto.LogPosition;
 import com.google.protobuf.ByteString;
 import io.nomadtree.server.replication.proto.Entry;
 import java.util.ArrayDeque;
@@ -25,6 +27,7 @@ final class LeaderSession {
   private final Deque<CompletableFuture<Void>> appendFutures = new ArrayDeque<>();
 
   private final Deque<CompletableFuture<Void>> confirmationFutures = new ArrayDeque<>();
+  private final List<Runnable> queuedOffers = new ArrayList<>();
   private @Nullable CompletableFuture<?> confirmationRound;
 
   /** How many of {@code confirmationFutures} were requested before the round began. */
@@ -61,6 +64,11 @@ final class LeaderSession {
     return addFuture(appendFutures);
   }
 
+  void offerToWitness(int nodeId, Consumer<LogPosition> onOffer) {
+    queuedOffers.add(() -> driver.offerToWitness(nodeId, onOffer));
+    wakeUp();
+  }
+
   CompletableFuture<Void> confirmLeadership() {
     return addFuture(confirmationFutures);
   }
@@ -89,6 +97,10 @@ final class LeaderSession {
       }
       driver.append(entries);
     }
+    if (queuedEntries.isEmpty()) {
+      queuedOffers.forEach(Runnable::run);
+    }
+    queuedOffers.clear();
     if (confirmationRound == null && !confirmationFutures.isEmpty()) {
       roundSize = confirmationFutures.size();
       confirmationRound = driver.confirmLeadership();

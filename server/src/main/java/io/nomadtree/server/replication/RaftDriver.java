@@ -1,5 +1,6 @@
 package io.nomadtree.server.replication;
 
+import java.util.function.Consumer;
 import static io.nomadtree.server.replication.RaftTimers.TIME_SCALE;
 
 import io.microraft.QueryPolicy;
@@ -48,13 +49,17 @@ import org.jspecify.annotations.Nullable;
 final class RaftDriver {
   private static final int MAX_UNCOMMITTED_ENTRY_COUNT = 1024;
 
+  /** The leader and one follower are a majority of so many. */
+  private static final int MAX_WITNESSED_VOTER_COUNT = 3;
+
   private record Outgoing(int targetNodeId, RaftMessage message) {}
 
   private record Incoming(int senderNodeId, ReplicaMessage message) {}
 
   private final ReplicaContext context;
   private final ReplicaLog log;
-  private final RejoinProtocol rejoin;
+  private final Membership membership;
+private final RejoinProtocol rejoin;
   private final RaftTimers timers;
   private final RaftStorage storage;
   private final RaftNodeImpl node;
@@ -66,6 +71,7 @@ final class RaftDriver {
   private final List<Incoming> deferredAcks = new ArrayList<>();
   private final Map<Integer, FollowerTracker> followers = new TreeMap<>();
 
+  private CommitWitness witness = new CommitWitness();
   private int leaderTerm;
   private long termStartIndex;
 
@@ -82,7 +88,8 @@ final class RaftDriver {
       LogPosition appliedPosition) {
     this.context = context;
     this.log = log;
-    this.rejoin = rejoin;
+    this.membership = membership;
+this.rejoin = rejoin;
     timers =
         new RaftTimers(context.environment(), scheduler, () -> getElections().abandonElection());
     storage = new RaftStorage(context, log, membership, this::getState);
@@ -167,6 +174,37 @@ final class RaftDriver {
     state.log().appendEntries(MessageCodec.toLogEntries(log.getLast().getIndex(), entries));
     node.broadcastAppendEntriesRequest();
     node.submitLeaderFlushTask(state.leaderState());
+  }
+
+  /** See {@link ReplicatedLog#offerToWitness}. A follower that lags would answer late. */
+  void offerToWitness(int nodeId, Consumer<LogPosition> onOffer) {
+    FollowerTracker follower = followers.get(nodeId);
+    if (follower == null
+        || !follower.isStreaming()
+        || membership.getPending() != null
+        || membership.getCommitted().getVoterNodeIdsCount() > MAX_WITNESSED_VOTER_COUNT
+        || !membership.isVoter(nodeId)
+        || !membership.isVoter(context.nodeId())) {
+      return;
+    }
+    follower.sendNow();
+    LogPosition last = log.getLast();
+    log.runWhenDurable(
+        () -> {
+          // Otherwise the same write can have truncated the entry.
+          if (getLeaderTerm() == last.getTerm()) {
+            onOffer.accept(last);
+          }
+        });
+  }
+
+  CommitWitness getWitness() {
+    return witness;
+  }
+
+  void replaceWitness() {
+    witness.close();
+    witness = new CommitWitness();
   }
 
   /** Starts a round of heartbeats. The future fails only if the leadership ends. */
@@ -427,6 +465,9 @@ final class RaftDriver {
           if (message.getIsVoteGranted()) {
             elections.postponeCampaign(RaftTimers.ELECTION_TIMEOUT_MILLIS);
           }
+          if (message.getAppendAck().getIsCaughtUp()) {
+            witness.recordAck(message.getTerm(), message.getAppendAck().getLastIndex());
+          }
           context.send(targetNodeId, message);
         });
   }
@@ -440,6 +481,7 @@ final class RaftDriver {
   }
 
   void stop() {
+    witness.close();
     timers.stop();
     standbys.cancelStallTimer();
   }

@@ -1,5 +1,6 @@
 package io.nomadtree.server.replication;
 
+import java.util.function.Consumer;
 import com.google.protobuf.ByteString;
 import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.protocol.ErrorCode;
@@ -53,6 +54,7 @@ final class Replica implements ReplicatedLog {
   private boolean isStopping;
   private volatile boolean isTickPending;
   private volatile @Nullable IdlePeriod idlePeriod;
+private volatile @Nullable CommitWitness witness;
   private volatile LogStatus status = new LogStatus(0, 0, 0, 0, "the recovery of its store", null);
 
   Replica(
@@ -80,6 +82,19 @@ final class Replica implements ReplicatedLog {
           "entry has %d bytes; the maximum is %d".formatted(entry.size(), MAX_ENTRY_BYTES));
     }
     return callSession(term, session -> session.append(entry));
+  }
+
+  @Override
+  public void offerToWitness(long term, int nodeId, Consumer<LogPosition> onOffer) {
+    LeaderSession session = active == null ? null : active.prepareRequest(term);
+    if (session != null) {
+      session.offerToWitness(nodeId, onOffer);
+    }
+  }
+
+  @Override
+  public @Nullable CommitWitness getWitness() {
+    return witness;
   }
 
   @Override
@@ -419,6 +434,7 @@ final class Replica implements ReplicatedLog {
 
   private void publishStatus() {
     idlePeriod = active == null ? null : active.getIdlePeriod();
+witness = active == null ? null : active.getWitness();
     status =
         active == null || state == null
             ? new LogStatus(0, log.getTerm(), 0, 0, describeInactivity(), null)

@@ -1,5 +1,7 @@
 package io.nomadtree.server.replication;
 
+import java.util.function.Consumer;
+import io.nomadtree.server.replication.proto.LogPosition;
 import com.google.protobuf.ByteString;
 import io.nomadtree.server.replication.proto.GroupConfiguration;
 import io.nomadtree.server.replication.proto.GroupPlacement;
@@ -19,6 +21,18 @@ public interface ReplicatedLog {
    * in the order of the calls. After a failure the outcome is unknown.
    */
   CompletableFuture<Void> append(long term, ByteString entry);
+
+  /**
+   * Sends the entries so far to {@code nodeId} at once, and passes the last one's position to {@code
+   * onOffer} when they are durable here. That node's {@link CommitWitness} can then prove their
+   * commit. There is no offer unless the two nodes are a majority.
+   */
+  default void offerToWitness(long term, int nodeId, Consumer<LogPosition> onOffer) {}
+
+  /** Returns null unless the replica follows. Any thread can call it. */
+  default @Nullable CommitWitness getWitness() {
+    return null;
+  }
 
   /**
    * Completes once a majority has confirmed, after this call began, that the replica leads in

@@ -1,5 +1,6 @@
 package io.nomadtree.server.rpc;
 
+import io.nomadtree.server.replication.CommitWitness;
 import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.server.proto.CallSequence;
@@ -37,6 +38,11 @@ final class CallSequencer implements LocalReplica {
     this.nodeId = nodeId;
     this.groupId = groupId;
     this.replica = replica;
+  }
+
+  @Override
+  public @Nullable CommitWitness getWitness() {
+    return replica.getWitness();
   }
 
   @Override

@@ -1,5 +1,7 @@
 package io.nomadtree.server.rpc;
 
+import io.nomadtree.server.replication.CommitWitness;
+import org.jspecify.annotations.Nullable;
 import io.nomadtree.server.proto.LeaderHint;
 import io.nomadtree.server.proto.ShardRequest;
 import io.nomadtree.server.proto.ShardResponse;
@@ -9,6 +11,11 @@ import java.util.concurrent.CompletableFuture;
 public interface LocalReplica {
   /** Names this node only while the replica serves as leader. */
   LeaderHint getLeaderHint();
+
+  /** Returns null unless the replica follows. */
+  default @Nullable CommitWitness getWitness() {
+    return null;
+  }
 
   /** Fails with {@link NotLeaderException} if the replica does not lead or stops leading. */
   CompletableFuture<ShardResponse> handle(ShardRequest request);

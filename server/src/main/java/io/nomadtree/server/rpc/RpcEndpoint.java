@@ -1,5 +1,6 @@
 package io.nomadtree.server.rpc;
 
+import org.jspecify.annotations.Nullable;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import io.nomadtree.core.NomadtreeException;
@@ -78,6 +79,10 @@ final class RpcEndpoint {
 
   void removeReplica(int shardId) {
     replicas.remove(shardId);
+  }
+
+  @Nullable LocalReplica findReplica(int shardId) {
+    return replicas.get(shardId);
   }
 
   void send(int targetNodeId, RpcMessage message) {

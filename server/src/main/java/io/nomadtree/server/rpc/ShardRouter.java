@@ -1,5 +1,7 @@
 package io.nomadtree.server.rpc;
 
+import io.nomadtree.server.replication.CommitWitness;
+import org.jspecify.annotations.Nullable;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.server.proto.RpcMessage;
 import io.nomadtree.server.proto.ShardRequest;
@@ -117,6 +119,12 @@ public final class ShardRouter {
 
   public void addReplica(int shardId, LocalReplica replica) {
     calls.getEndpoint().addReplica(shardId, new CallSequencer(nodeId, shardId, replica));
+  }
+
+  /** Returns null unless this node has a follower of the shard. */
+  public @Nullable CommitWitness findWitness(int shardId) {
+    LocalReplica replica = calls.getEndpoint().findReplica(shardId);
+    return replica == null ? null : replica.getWitness();
   }
 
   public void removeReplica(int shardId) {

@@ -1,5 +1,8 @@
 package io.nomadtree.server.shard;
 
+import java.util.function.Consumer;
+import io.nomadtree.server.replication.CommitWitness;
+import io.nomadtree.server.replication.proto.LogPosition;
 import com.google.protobuf.ByteString;
 import io.nomadtree.core.Timestamps;
 import io.nomadtree.server.proto.AttemptKey;
@@ -23,6 +26,9 @@ import java.util.concurrent.Executor;
  * Confined to the shard's scheduler, except for the getters.
  */
 public final class Leadership implements Scheduler {
+  /** The entry usually arrives with the offer, and needs only the follower's fsync. */
+  private static final long WITNESS_TIMEOUT_MILLIS = 150;
+
   private final int shardId;
   private final long term;
   private final ShardState state;
@@ -42,6 +48,7 @@ public final class Leadership implements Scheduler {
   private long clock;
   private boolean isClosed;
   private CompletableFuture<Void> lastTimestampedAppend = CompletableFuture.completedFuture(null);
+  private CompletableFuture<Void> lastOfferedAppend = CompletableFuture.completedFuture(null);
 
   public Leadership(
       int shardId,
@@ -178,6 +185,26 @@ public final class Leadership implements Scheduler {
     return applied;
   }
 
+  /**
+   * See {@link ReplicatedLog#offerToWitness}. Others can then act on the last entry before {@code
+   * applied}, its result, completes.
+   */
+  public void offerToWitness(
+      CompletableFuture<Void> applied, int nodeId, Consumer<LogPosition> onOffer) {
+    lastOfferedAppend = applied;
+    log.offerToWitness(term, nodeId, position -> execute(() -> onOffer.accept(position)));
+  }
+
+  /** Completes with whether {@code witness} has proved the commit in time. Thread-safe. */
+  public CompletableFuture<Boolean> awaitWitness(CommitWitness witness, LogPosition offered) {
+    CompletableFuture<Boolean> isCommitted = witness.awaitCommit(offered);
+    if (!isCommitted.isDone()) {
+      Timer timer = scheduler.schedule(() -> isCommitted.complete(false), WITNESS_TIMEOUT_MILLIS);
+      var _ = isCommitted.thenRun(timer::cancel);
+    }
+    return isCommitted;
+  }
+
   /** As {@link #append}, and the state after the entry also becomes that of a new shard. */
   public CompletableFuture<Void> appendFork(ShardEntry.Builder entry, int newShardId) {
     return log.appendFork(term, entry.build().toByteString(), newShardId);
@@ -191,9 +218,15 @@ public final class Leadership implements Scheduler {
             ShardEntry.newBuilder().setCounters(ShardCounters.newBuilder().setHorizon(horizon)));
   }
 
-  /** Completes once a majority has confirmed that no later leader existed when it was called. */
+  /**
+   * Completes once a majority has confirmed that no later leader existed when it was called, and the
+   * state has each entry that another node has acted on by then.
+   */
   public CompletableFuture<Void> confirm() {
-    return log.confirmLeadership(term);
+    CompletableFuture<Void> confirmed = log.confirmLeadership(term);
+    return lastOfferedAppend.isDone()
+        ? confirmed
+        : CompletableFuture.allOf(confirmed, lastOfferedAppend);
   }
 
   /** Runs {@code task} on the scheduler unless the term has ended by then. Thread-safe. */

@@ -1,5 +1,7 @@
 package io.nomadtree.server.shard;
 
+import io.nomadtree.server.replication.CommitWitness;
+import org.jspecify.annotations.Nullable;
 import io.nomadtree.server.proto.AttemptKey;
 import io.nomadtree.server.tree.NodeHistory;
 import java.util.ArrayList;
@@ -34,6 +36,12 @@ final class LockHolder {
    * proposal will exceed each read that has arrived by then.
    */
   long lowestProposal = NodeHistory.LATEST;
+
+  /** Completes once {@link #confirmedRound} includes each round that has been answered. */
+  CompletableFuture<?> confirmation = CompletableFuture.completedFuture(null);
+
+  /** Of the coordinator's log. It is from before the first answer, and so before the decision. */
+  @Nullable CommitWitness witness;
 
   boolean hasExclusivePartition;
   boolean isFinishing;

@@ -2,9 +2,9 @@ package io.nomadtree.server.shard;
 
 /**
  * The shortest recent time from appending an entry to applying it. An attempt holds its locks for
- * about four of those, so the timeouts for locks grow with it. A minimum follows the distance
+ * two to four of those, so the timeouts for locks grow with it. A minimum follows the distance
  * between the replicas and not their load, under which longer waits would only add to the queue.
- * Confined to the shard's scheduler.
+ * The shard's scheduler adds samples, and any thread can read.
  */
 public final class LogLatency {
   private static final int WINDOW_SAMPLE_COUNT = 8;
@@ -12,8 +12,10 @@ public final class LogLatency {
   /** It keeps the scaled timeouts below those of reads and calls. */
   private static final long MAX_MILLIS = 100;
 
-  private long previousMinMillis;
-  private long minMillis = MAX_MILLIS;
+  private static final long DISTANT_MILLIS = 15;
+
+  private volatile long previousMinMillis;
+  private volatile long minMillis = MAX_MILLIS;
   private int sampleCount;
 
   void addSample(long millis) {
@@ -28,6 +30,11 @@ public final class LogLatency {
   /** Returns 0 until a window of samples is full. */
   public long getMillis() {
     return Math.min(previousMinMillis, minMillis);
+  }
+
+  /** Returns whether a round trip costs more than the messages that a witness needs. */
+  public boolean isDistant() {
+    return getMillis() >= DISTANT_MILLIS;
   }
 
   /** Returns {@code roundCount} times the latency, and at least {@code floorMillis}. */

@@ -1,5 +1,7 @@
 package io.nomadtree.server.shard;
 
+import io.nomadtree.server.tree.NodeHistory;
+import io.nomadtree.server.replication.proto.LogPosition;
 import io.nomadtree.server.proto.AttemptKey;
 import io.nomadtree.server.proto.Finish;
 import io.nomadtree.server.proto.PrepareRequest;
@@ -70,6 +72,11 @@ public final class Participant {
 
   public CompletableFuture<PrepareResponse> prepare(PrepareRequest request) {
     CommitLimit.LOCKS.checkSize(request.getLocks().size());
+    LockHolder holder = lockTable.getHolder(request.getAttempt());
+    if (holder != null && !holder.confirmation.isDone()) {
+      // The coordinator's witness has learned of the last round's commit first.
+      return holder.confirmation.thenComposeAsync(_ -> prepare(request), leadership.getExecutor());
+    }
     CompletableFuture<PrepareResponse> result = new CompletableFuture<>();
     if (request.getLocks().isEmpty()) {
       continuePrepare(request, result);
@@ -101,20 +108,18 @@ public final class Participant {
           Futures.createUnavailable("attempt is not prepared on this replica"));
       return;
     }
-    CompletableFuture<Void> logged = CompletableFuture.completedFuture(null);
-    if (takesLocks && !isCoordinatedHere(holder)) {
-      PreparedRound.Builder round =
-          PreparedRound.newBuilder()
-              .setAttempt(holder.attempt)
-              .setToken(holder.token)
-              .setRound(request.getRound())
-              .setLocks(request.getLocks());
-      logged = leadership.append(ShardEntry.newBuilder().setPrepare(round));
-      scheduleResolve();
+    if (request.getWitnessNodeId() != 0 && holder.lowestProposal == NodeHistory.LATEST) {
+      holder.witness = router.findWitness(holder.attempt.getShardId());
     }
     boolean needsParents = request.getQuery().getNeedsParents();
-    if (needsParents) {
-      logged = CompletableFuture.allOf(logged, leases.coverShortLease());
+    CompletableFuture<Void> leased =
+        needsParents ? leases.coverShortLease() : CompletableFuture.completedFuture(null);
+    CompletableFuture<LogPosition> logged;
+    if (takesLocks && !isCoordinatedHere(holder)) {
+      logged = logRound(holder, request);
+    } else {
+      holder.confirmedRound = Math.max(holder.confirmedRound, request.getRound());
+      logged = CompletableFuture.completedFuture(LogPosition.getDefaultInstance());
     }
     long releaseCount = lockTable.getExclusiveReleaseCount();
     KeyRange parentRange = needsParents ? leadership.getRange() : null;
@@ -123,22 +128,54 @@ public final class Participant {
             () -> FactReader.read(leadership.getState(), request.getQuery(), parentRange),
             leadership.getEnvironment().getCommitPool());
     Futures.onComplete(
-        facts.thenCombine(logged, (read, _) -> read),
+        CompletableFuture.allOf(facts, logged, leased),
         leadership.getExecutor(),
-        read -> {
-          holder.confirmedRound = Math.max(holder.confirmedRound, request.getRound());
-          result.complete(createResponse(holder, read, releaseCount));
-        },
+        _ -> result.complete(createResponse(holder, facts.join(), releaseCount, logged.join())),
         result::completeExceptionally);
   }
 
+  /**
+   * Completes with the round's position once that is offered to the coordinator's witness, or with
+   * the default instance if it is applied first.
+   */
+  private CompletableFuture<LogPosition> logRound(LockHolder holder, PrepareRequest request) {
+    PreparedRound.Builder round =
+        PreparedRound.newBuilder()
+            .setAttempt(holder.attempt)
+            .setToken(holder.token)
+            .setRound(request.getRound())
+            .setLocks(request.getLocks());
+    CompletableFuture<Void> applied = leadership.append(ShardEntry.newBuilder().setPrepare(round));
+    CompletableFuture<LogPosition> logged = new CompletableFuture<>();
+    CompletableFuture<Void> confirmation =
+        applied.whenComplete(
+            (_, error) -> {
+              if (error != null) {
+                logged.completeExceptionally(error);
+              } else {
+                holder.confirmedRound = Math.max(holder.confirmedRound, request.getRound());
+                logged.complete(LogPosition.getDefaultInstance());
+              }
+            });
+    if (request.getWitnessNodeId() != 0) {
+      holder.confirmation = confirmation;
+      leadership.offerToWitness(applied, request.getWitnessNodeId(), logged::complete);
+    }
+    scheduleResolve();
+    return logged;
+  }
+
   private PrepareResponse createResponse(
-      LockHolder holder, FactReader.Result read, long releaseCount) {
-    PrepareResponse.Builder response =
+      LockHolder holder, FactReader.Result read, long releaseCount, LogPosition offered) {
+ PrepareResponse.Builder response =
         PrepareResponse.newBuilder()
             .setOutcome(PrepareResponse.Outcome.PREPARED)
             .setToken(holder.token)
-            .setFacts(read.facts());
+            .setFacts(read.facts())
+            .setWitnessNodeId(holder.witness == null ? 0 : router.getNodeId());
+    if (offered.getIndex() != 0) {
+      response.setOfferedRound(offered);
+    }
     if (!read.parents().isEmpty()) {
       response.setParents(
           leases
@@ -165,6 +202,22 @@ public final class Participant {
       leadership.whenDone(logged, () -> lockTable.release(holder));
     }
     return logged;
+  }
+
+  /** As {@link #finish}, for a decision that counts once the attempt's witness has proved it. */
+  public CompletableFuture<Void> finishOffered(Finish finish, LogPosition decision) {
+    LockHolder holder = lockTable.getHolder(finish.getAttempt());
+    CompletableFuture<Boolean> isCommitted =
+        holder == null || holder.witness == null
+            ? CompletableFuture.completedFuture(false)
+            : leadership.awaitWitness(holder.witness, decision);
+    return isCommitted.thenComposeAsync(
+        isProved ->
+            isProved
+                ? finish(finish)
+                : CompletableFuture.failedFuture(
+                    Futures.createUnavailable("no witness has proved the decision's commit")),
+        leadership.getExecutor());
   }
 
   /** Releases the locks of an attempt that this leader coordinates. */

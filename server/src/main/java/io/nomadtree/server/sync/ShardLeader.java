@@ -357,7 +357,11 @@ final class ShardLeader {
           participant
               .prepare(request.getPrepare())
               .thenApply(prepare -> response.setPrepare(prepare).build());
-      case FINISH -> participant.finish(request.getFinish()).thenApply(_ -> EMPTY);
+      case FINISH ->
+          (request.hasOfferedDecision()
+                  ? participant.finishOffered(request.getFinish(), request.getOfferedDecision())
+                  : participant.finish(request.getFinish()))
+              .thenApply(_ -> EMPTY);
       case RESOLVE ->
           coordinator
               .isAborted(request.getResolve())

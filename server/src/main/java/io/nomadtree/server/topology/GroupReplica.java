@@ -1,5 +1,7 @@
 package io.nomadtree.server.topology;
 
+import io.nomadtree.server.replication.CommitWitness;
+import org.jspecify.annotations.Nullable;
 import io.nomadtree.protocol.ReplicaStatus;
 import io.nomadtree.server.proto.LeaderHint;
 import io.nomadtree.server.proto.ShardRequest;
@@ -123,6 +125,11 @@ public abstract class GroupReplica implements ReplicatedStateMachine, LocalRepli
   @Override
   public final void onForked(int newGroupId) {
     context.forkListener.accept(newGroupId);
+  }
+
+  @Override
+  public final @Nullable CommitWitness getWitness() {
+    return getLog().getWitness();
   }
 
   @Override

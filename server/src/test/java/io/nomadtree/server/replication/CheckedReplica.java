@@ -1,5 +1,6 @@
 package io.nomadtree.server.replication;
 
+import io.nomadtree.server.replication.proto.LogPosition;
 import static io.nomadtree.server.replication.HistoryChecker.check;
 
 import com.google.protobuf.ByteString;
@@ -85,6 +86,22 @@ final class CheckedReplica implements ReplicatedStateMachine {
               result);
         });
     return result;
+  }
+
+  /** Appends the entry {@code id}, and completes with its position if that is offered. */
+  CompletableFuture<LogPosition> appendAndOffer(long id, int witnessNodeId) {
+    CompletableFuture<LogPosition> offered = new CompletableFuture<>();
+    scheduler.execute(
+        () -> {
+          byte[] entry = ByteBuffer.allocate(HEADER_BYTES).putLong(id).putLong(leaderTerm).array();
+          var _ = log.append(leaderTerm, ByteString.copyFrom(entry));
+          log.offerToWitness(leaderTerm, witnessNodeId, offered::complete);
+        });
+    return offered;
+  }
+
+  CommitWitness getWitness() {
+    return log.getWitness();
   }
 
   /** Appends an entry that also forks the group. */

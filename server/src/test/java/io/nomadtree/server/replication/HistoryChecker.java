@@ -23,6 +23,10 @@ final class HistoryChecker {
     return ++nextId;
   }
 
+  synchronized boolean isCommitted(long id) {
+    return committedIdSet.contains(id);
+  }
+
   synchronized int getCommittedCount() {
     return committedIds.size();
   }

@@ -22,7 +22,7 @@ class RoundTripScriptTest extends ScriptedTestBase {
   /** The download waits for those other sales of the product that can commit below it. */
   @ParameterizedTest
   @ValueSource(ints = {0, 12})
-  void usualSyncTakesFiveRoundTrips(int sellerCount) {
+  void usualSyncTakesThreeRoundTrips(int sellerCount) {
     NodeId account = insertOnShard(2, insertOnShard(2, west));
     NodeId product = insertOnShard(3, insertOnShard(3, west));
     TransactionId setup = commit(office, tx -> tx.set(product, "stock", 1000));
@@ -70,7 +70,7 @@ class RoundTripScriptTest extends ScriptedTestBase {
     }
 
     long medianMillis = durations.stream().sorted().toList().get(durations.size() / 2);
-    assertThat(medianMillis / ROUND_TRIP_MILLIS).as("of %s ms", durations).isEqualTo(5);
+    assertThat(medianMillis / ROUND_TRIP_MILLIS).as("of %s ms", durations).isEqualTo(3);
   }
 
   private static void startSale(SimulatedDevice seller, NodeId product) {
