@@ -1,5 +1,6 @@
 package io.nomadtree.server.shard;
 
+import java.util.ArrayList;
 import io.nomadtree.core.Values;
 import io.nomadtree.core.rules.CounterConstraint;
 import io.nomadtree.protocol.Value;
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param failsBelow below this value every one of its guards fails, so it changes nothing
  * @param constraint what its rules require of the other holders
  * @param hasFraction whether one of its deltas is not an integer
+ * @param hasFallbacks whether each of its operations has an {@code otherwise}
  */
 public record Escrow(
     BigDecimal decrease,
@@ -27,10 +29,10 @@ public record Escrow(
     @Nullable BigDecimal upperBound,
     @Nullable BigDecimal failsBelow,
     CounterConstraint constraint,
-    boolean hasFraction) {
+    boolean hasFraction, boolean hasFallbacks) {
 
   /** The values are decimals. {@code operand} is the delta, which is absent for an expect. */
-  static Escrow of(Value operand, @Nullable Value min, @Nullable Value max) {
+  static Escrow of(Value operand, @Nullable Value min, @Nullable Value max, boolean hasFallback) {
     BigDecimal delta = Values.toNumber(operand);
     BigDecimal lowerBound = min == null ? null : Values.toNumber(min);
     return new Escrow(
@@ -40,12 +42,12 @@ public record Escrow(
         max == null ? null : Values.toNumber(max),
         lowerBound == null ? null : lowerBound.subtract(delta),
         CounterConstraint.NONE,
-        delta.scale() > 0 && delta.stripTrailingZeros().scale() > 0);
+        delta.scale() > 0 && delta.stripTrailingZeros().scale() > 0, hasFallback);
   }
 
   Escrow withConstraint(CounterConstraint newConstraint) {
     return new Escrow(
-        decrease, increase, lowerBound, upperBound, failsBelow, newConstraint, hasFraction);
+        decrease, increase, lowerBound, upperBound, failsBelow, newConstraint, hasFraction, hasFallbacks);
   }
 
   /** Returns whether the encoding has {@link #constraint} and {@link #hasFraction}. */
@@ -53,7 +55,7 @@ public record Escrow(
     return hasFraction || !constraint.equals(CounterConstraint.NONE);
   }
 
-  static Escrow read(PackedReader input, boolean isExtended) {
+  static Escrow read(PackedReader input, boolean isExtended, boolean hasFallbacks) {
     return new Escrow(
         new BigDecimal(input.readText()),
         new BigDecimal(input.readText()),
@@ -64,7 +66,7 @@ public record Escrow(
             ? new CounterConstraint(
                 parse(input.readText()), parse(input.readText()), input.readInt() != 0)
             : CounterConstraint.NONE,
-        isExtended && input.readInt() != 0);
+        isExtended && input.readInt() != 0, hasFallbacks);
   }
 
   void writeTo(PackedWriter output) {
@@ -93,7 +95,7 @@ public record Escrow(
   /**
    * Returns whether all guards of all holders pass, or all fail, for every subset and order of
    * their operations. A guard that fails must see every earlier write, because its verdict names
-   * one. Additions that pass must also keep each holder's {@link #constraint}. It calls {@code
+   * one. A fallback names none, so the holders that always fall back do not count. Additions that pass must also keep each holder's {@link #constraint}. It calls {@code
    * currentValue} only if the answer depends on it.
    */
   static boolean canShare(List<Escrow> holders, Supplier<Value> currentValue) {
@@ -120,18 +122,32 @@ public record Escrow(
     BigDecimal lowest = Values.toNumber(value);
     BigDecimal highest = lowest;
     for (Escrow holder : holders) {
-      lowest = lowest.add(holder.decrease);
       highest = highest.add(holder.increase);
+    }
+    List<Escrow> remaining = new ArrayList<>(holders.size());
+    for (Escrow holder : holders) {
+      if (!holder.fallsBackUpTo(highest)) {
+        remaining.add(holder);
+        lowest = lowest.add(holder.decrease);
+      }
+    }
+    if (remaining.size() <= 1) {
+      return true;
     }
     boolean allPass = true;
     boolean allFail = true;
-    for (Escrow holder : holders) {
+    for (Escrow holder : remaining) {
       allPass &=
           (holder.lowerBound == null || lowest.compareTo(holder.lowerBound) >= 0)
               && (holder.upperBound == null || highest.compareTo(holder.upperBound) <= 0);
       allFail &= holder.failsBelow != null && highest.compareTo(holder.failsBelow) < 0;
     }
-    return allFail || (allPass && keepsConstraints(holders, () -> value));
+    return allFail || (allPass && keepsConstraints(remaining, () -> value));
+  }
+
+  /** Returns whether it only runs fallbacks if the value is at most {@code highest}. */
+  boolean fallsBackUpTo(BigDecimal highest) {
+    return hasFallbacks && failsBelow != null && highest.compareTo(failsBelow) < 0;
   }
 
   /**
@@ -165,7 +181,7 @@ public record Escrow(
         select(upperBound, other.upperBound, BigDecimal::min),
         failsBelow == null || other.failsBelow == null ? null : failsBelow.min(other.failsBelow),
         constraint.intersect(other.constraint),
-        hasFraction || other.hasFraction);
+        hasFraction || other.hasFraction, hasFallbacks && other.hasFallbacks);
   }
 
   private static @Nullable BigDecimal select(

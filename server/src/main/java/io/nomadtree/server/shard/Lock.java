@@ -24,6 +24,9 @@ public record Lock(LockMode mode, @Nullable Escrow escrow) {
   /** Set in the encoded mode if {@link Escrow#isExtended}. */
   private static final int EXTENDED_ESCROW_FLAG = 64;
 
+  /** Set in the encoded mode if {@link Escrow#hasFallbacks}. */
+  private static final int FALLBACKS_FLAG = 32;
+
   /**
    * A longer operand locks its field alone. Applying it copies it into each version of the later
    * holders, whose limit on effects has counted only the value that they read.
@@ -60,24 +63,25 @@ public record Lock(LockMode mode, @Nullable Escrow escrow) {
       DecodedOperation.FieldAccess access, CounterConstraint constraint) {
     return new Lock(
         LockMode.ESCROW,
-        Escrow.of(access.operand(), access.min(), access.max()).withConstraint(constraint));
+        Escrow.of(access.operand(), access.min(), access.max(), !access.otherwise().isEmpty()).withConstraint(constraint));
   }
 
   static Lock read(PackedReader input) {
     int tag = input.readInt();
-    LockMode mode = LockMode.forNumber(tag & ~EXTENDED_ESCROW_FLAG);
+    LockMode mode = LockMode.forNumber(tag & ~(EXTENDED_ESCROW_FLAG | FALLBACKS_FLAG));
     return switch (mode) {
       case READ -> READ;
       case WRITE -> WRITE;
       case EXCLUSIVE -> EXCLUSIVE;
-      case ESCROW -> new Lock(mode, Escrow.read(input, (tag & EXTENDED_ESCROW_FLAG) != 0));
+      case ESCROW -> new Lock(mode, Escrow.read(input, (tag & EXTENDED_ESCROW_FLAG) != 0, (tag & FALLBACKS_FLAG) != 0));
       default -> new Lock(mode, null);
     };
   }
 
   void writeTo(PackedWriter output) {
     boolean isExtended = escrow != null && escrow.isExtended();
-    output.writeInt(mode.getNumber() | (isExtended ? EXTENDED_ESCROW_FLAG : 0));
+    boolean hasFallbacks = escrow != null && escrow.hasFallbacks();
+    output.writeInt(mode.getNumber() | (isExtended ? EXTENDED_ESCROW_FLAG : 0) | (hasFallbacks ? FALLBACKS_FLAG : 0));
     if (escrow != null) {
       escrow.writeTo(output);
     }

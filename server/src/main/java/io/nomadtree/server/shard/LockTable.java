@@ -1,5 +1,7 @@
 package io.nomadtree.server.shard;
 
+import io.nomadtree.core.Values;
+import java.util.HashMap;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.protocol.Value;
 import io.nomadtree.server.proto.AttemptKey;
@@ -53,8 +55,8 @@ final class LockTable {
       this.callback = callback;
     }
 
-    void addClaims(Set<LockKey> claimedKeys) {
-      blockedLocks.forEach(blocked -> claimedKeys.add(blocked.key));
+    void addClaims(Map<LockKey, Lock> claims) {
+      blockedLocks.forEach(blocked -> claims.merge(blocked.key, blocked.lock, (first, second) -> first.add(second, blocked.key.isPartition())));
     }
   }
 
@@ -88,11 +90,11 @@ final class LockTable {
       long timeoutMillis,
       Consumer<PrepareResponse.Outcome> callback) {
     Waiter waiter = new Waiter(attempt, locks, callback);
-    Set<LockKey> claimedKeys = new HashSet<>();
+    Map<LockKey, Lock> claims = new HashMap<>();
     for (Waiter earlier : waiters) {
-      earlier.addClaims(claimedKeys);
+      earlier.addClaims(claims);
     }
-    if (!tryGrant(waiter, claimedKeys)) {
+    if (!tryGrant(waiter, claims)) {
       waiters.add(waiter);
       waiter.timer =
           leadership.schedule(
@@ -180,26 +182,26 @@ final class LockTable {
   }
 
   private void serveWaiters() {
-    Set<LockKey> claimedKeys = new HashSet<>();
+    Map<LockKey, Lock> claims = new HashMap<>();
     for (Iterator<Waiter> iterator = waiters.iterator(); iterator.hasNext(); ) {
       Waiter waiter = iterator.next();
-      if (tryGrant(waiter, claimedKeys)) {
+      if (tryGrant(waiter, claims)) {
         iterator.remove();
       } else {
-        waiter.addClaims(claimedKeys);
+        waiter.addClaims(claims);
       }
     }
   }
 
   /** Returns whether the waiter has its answer. Its callback must not call the table again. */
-  private boolean tryGrant(Waiter waiter, Set<LockKey> claimedKeys) {
+  private boolean tryGrant(Waiter waiter, Map<LockKey, Lock> claims) {
     LockHolder self = holders.get(waiter.attempt);
     List<LockHolder> blockers = new ArrayList<>(0);
     try (ValueSource values = new ValueSource()) {
       // Most releases do not free the keys that blocked it, and then the others do not matter.
-      waiter.blockedLocks = findBlocked(waiter.blockedLocks, self, claimedKeys, values, blockers);
+      waiter.blockedLocks = findBlocked(waiter.blockedLocks, self, claims, values, blockers);
       if (waiter.blockedLocks.isEmpty()) {
-        waiter.blockedLocks = findBlocked(waiter.locks, self, claimedKeys, values, blockers);
+        waiter.blockedLocks = findBlocked(waiter.locks, self, claims, values, blockers);
       }
     }
     if (waiter.blockedLocks.isEmpty()) {
@@ -227,7 +229,7 @@ final class LockTable {
   private List<LockEntry> findBlocked(
       List<LockEntry> requests,
       @Nullable LockHolder self,
-      Set<LockKey> claimedKeys,
+      Map<LockKey, Lock> claims,
       ValueSource values,
       List<LockHolder> blockers) {
     List<LockEntry> blocked = new ArrayList<>(0);
@@ -240,12 +242,23 @@ final class LockTable {
             blockers.add(Objects.requireNonNull(sharer.holder));
           }
         }
-      } else if (self == null && !claimedKeys.isEmpty() && claimedKeys.contains(request.key)) {
+      } else if (self == null && !claims.isEmpty() && isClaimed(request, claims.get(request.key), values)) {
         // An attempt that holds locks passes the waiters, which can be waiting for it.
         blocked.add(request);
       }
     }
     return blocked;
+  }
+
+  /** A sale that can only fall back delays no waiting sale, and so may pass it. */
+  private static boolean isClaimed(LockEntry request, @Nullable Lock claim, ValueSource values) {
+    Escrow escrow = request.lock.escrow();
+    if (claim == null || escrow == null || claim.escrow() == null) {
+      return claim != null;
+    }
+    Value value = values.read(request.key);
+    return !value.hasDecimal()
+        || !escrow.fallsBackUpTo(Values.toNumber(value).add(claim.escrow().increase()));
   }
 
   private boolean canShare(

@@ -26,7 +26,7 @@ class EscrowTest {
 
   private static Escrow toEscrow(Add add) {
     Value min = add.getMin().isEmpty() ? null : Values.ofDecimal(new BigDecimal(add.getMin()));
-    return Escrow.of(Values.ofDecimal(new BigDecimal(add.getDelta())), min, null);
+    return Escrow.of(Values.ofDecimal(new BigDecimal(add.getDelta())), min, null, add.getOtherwiseCount() > 0);
   }
 
   private static boolean canShare(int value, List<Add> adds) {
@@ -71,6 +71,17 @@ class EscrowTest {
 
     assertThat(Escrow.canShare(List.of(mixed, tooLarge), () -> stock)).isFalse();
     assertThat(Escrow.canShare(List.of(mixed, mixed), () -> stock)).isFalse();
+  }
+
+  @Test
+  void sharesTheLastUnitsWithOrdersThatCanOnlyFallBack() {
+    Escrow mixed = toEscrow(createAdd(-2, "0", true)).add(toEscrow(createAdd(-5, "0", true)));
+    Escrow tooLarge = toEscrow(createAdd(-4, "0", true));
+    Value stock = Values.ofDecimal(BigDecimal.valueOf(3));
+
+    assertThat(Escrow.canShare(List.of(mixed, tooLarge, tooLarge), () -> stock)).isTrue();
+    assertThat(Escrow.canShare(List.of(mixed, mixed, tooLarge), () -> stock)).isFalse();
+    assertThat(canShare(3, List.of(createAdd(-4, "0", true), createAdd(1, "", false)))).isFalse();
   }
 
   @ParameterizedTest

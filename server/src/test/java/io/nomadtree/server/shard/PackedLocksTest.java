@@ -28,7 +28,7 @@ class PackedLocksTest {
   @Test
   void coversWeakerLocksButNoEscrow() {
     Lock escrow =
-        new Lock(LockMode.ESCROW, Escrow.of(Values.ofDecimal(BigDecimal.ONE), null, null));
+        new Lock(LockMode.ESCROW, Escrow.of(Values.ofDecimal(BigDecimal.ONE), null, null, true));
 
     assertThat(Lock.WRITE.covers(Lock.READ, /* isPartition= */ true)).isTrue();
     assertThat(Lock.WRITE.covers(Lock.EXCLUSIVE, /* isPartition= */ true)).isFalse();

@@ -66,7 +66,7 @@ class RegionStormScriptTest extends ScriptedTestBase {
     }
 
     waits.sort(null);
-    assertThat(waits.get(UPLOAD_COUNT * 99 / 100)).as("p99 in virtual ms").isLessThan(2000);
+    assertThat(waits.get(UPLOAD_COUNT * 99 / 100)).as("p99 in virtual ms").isLessThan(650);
   }
 
   private List<NodeId> createWarehouse(int shardId) {
