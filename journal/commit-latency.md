@@ -81,6 +81,38 @@ These were compared by reasoning, and none was built.
 With one shard there is no two-phase commit at all, and the rate was the same
 ([event-scheduling.md](event-scheduling.md#the-shard-count)). That bounds what any of these can gain.
 
+## Witnesses
+
+All designs above change the recovery of the commit. The round trips that they save are those of the acks: a leader waits for a follower, and then tells
+a node that has such a follower itself. With three voters, that node knows the commit once it has synced an entry that the leader has synced too.
+
+| Round trips | Before | With witnesses |
+|---|---|---|
+| The prepare's answer counts | 2 | 1 |
+| The finish is appended | 3.5 | 1.5 |
+| The locks are released | 4.5 | 2.5 |
+| The reply has the download | 5 | 3 |
+
+No entry, state or recovery step is new. A node without a replica of the other shard, and a group of five, take five round trips as before.
+
+- **A lost disk.** The first draft argued that the follower's ack would have committed the entry. But a leader can offer, lose its disk, and rejoin while
+  the append is in transit. It then votes for a log without the entry, and a dead leader would never have counted that ack. So a rejoin request closes the witness.
+- **Reads at the coordinator.** A participant can now apply before the home shard does. A lookup of the transaction then has to wait, so a confirmation includes the offered entries.
+- **Only between regions.** An offer makes a standby sync each entry. Below a log round of 15 ms there is none.
+
+## The last units of a product
+
+A sale whose every line is certain to fall back writes nothing, and names no write. It now shares the counter with any other sales, and passes those that wait.
+Sales that can still succeed do not pass: one that needs nearly all of the stock would starve.
+
+`RegionStormScriptTest`, in virtual milliseconds:
+
+| | p10 | p50 | p90 | p99 | Maximum |
+|---|---|---|---|---|---|
+| [Before](lock-budget.md#timeouts-between-regions) | 416 | 424 | 856 | 1,336 | 1,640 |
+| Witnesses | 248 | 256 | 416 | 720 | 912 |
+| And shared fallbacks | 248 | 256 | 280 | 568 | 712 |
+
 ## A window for batches
 
 The goal was to cut the peers, Raft, the log and the scheduling from 1.7 to 0.7 ms of a sync. **It is missed.** In one profile of `bench/measure-sync` on a busy machine, they were 23.7% of the CPU:

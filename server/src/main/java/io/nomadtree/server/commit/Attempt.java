@@ -1,6 +1,5 @@
 package io.nomadtree.server.commit;
 
-import io.nomadtree.server.replication.CommitWitness;
 import com.google.protobuf.ByteString;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.NomadtreeException;
@@ -12,7 +11,7 @@ import io.nomadtree.server.proto.PrepareRequest;
 import io.nomadtree.server.proto.PrepareResponse;
 import io.nomadtree.server.proto.ShardEntry;
 import io.nomadtree.server.proto.ShardRequest;
-import io.nomadtree.server.proto.ShardResponse;
+import io.nomadtree.server.replication.CommitWitness;
 import io.nomadtree.server.rpc.Futures;
 import io.nomadtree.server.rpc.ShardMap;
 import io.nomadtree.server.rpc.ShardRouter;
@@ -63,7 +62,10 @@ final class Attempt {
    * @param witnessNodeIdsByShard the participants that can learn of that commit from their own node
    */
   record Proposal(
-      ShardEntry entry, List<Evaluator.Outcome> outcomes, @Nullable DeviceRecord device, Map<Integer, Integer> witnessNodeIdsByShard) {}
+      ShardEntry entry,
+      List<Evaluator.Outcome> outcomes,
+      @Nullable DeviceRecord device,
+      Map<Integer, Integer> witnessNodeIdsByShard) {}
 
   /** A shard did not prepare. */
   static final class Blocked extends NomadtreeException {
@@ -157,7 +159,7 @@ final class Attempt {
     this.chainMemory = chainMemory;
     this.memoryReserver = memoryReserver;
     isDistant = leadership.getLogLatency().isDistant();
-shardMap = router.getShardMap();
+    shardMap = router.getShardMap();
     ancestorLoader = new AncestorLoader(upload, router, shardMap, downShardIds);
     facts =
         new ReadSet(upload.chunk(), ancestorLoader::isShardDown, ancestorLoader::isShardBlocked);

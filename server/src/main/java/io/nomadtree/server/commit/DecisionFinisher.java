@@ -1,7 +1,5 @@
 package io.nomadtree.server.commit;
 
-import java.util.HashMap;
-import java.util.Map;
 import io.nomadtree.server.proto.AttemptKey;
 import io.nomadtree.server.proto.Decision;
 import io.nomadtree.server.proto.RemoteFinish;
@@ -11,8 +9,10 @@ import io.nomadtree.server.rpc.Futures;
 import io.nomadtree.server.rpc.ShardRouter;
 import io.nomadtree.server.shard.Leadership;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
@@ -88,7 +88,10 @@ final class DecisionFinisher {
         send(remote, applied);
       } else {
         Futures.onComplete(
-            early, leadership.getExecutor(), _ -> applied.complete(null), _ -> send(remote, applied));
+            early,
+            leadership.getExecutor(),
+            _ -> applied.complete(null),
+            _ -> send(remote, applied));
       }
       all.add(applied);
       if (!remote.getFinish().getWrites().isEmpty()) {

@@ -7,8 +7,8 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * Proves to a follower's node that an entry is committed, a round trip before the leader could tell
- * it. The leader's copy and this follower's are a majority; see {@link ReplicatedLog#offerToWitness}.
- * Thread-safe.
+ * it. The leader's copy and this follower's are a majority; see {@link
+ * ReplicatedLog#offerToWitness}. Thread-safe.
  *
  * <p>A leader can lose its disk after its offer, and rejoin while the entry is still in transit. So
  * each rejoin request closes the witness, and a proof counts only from an instance that the caller
@@ -23,8 +23,8 @@ public final class CommitWitness {
   private boolean isClosed;
 
   /**
-   * Completes with true once the entry is committed, or with false if this instance cannot tell. The
-   * caller needs a timeout, at which it completes the future itself.
+   * Completes with true once the entry is committed, or with false if this instance cannot tell.
+   * The caller needs a timeout, at which it completes the future itself.
    */
   public CompletableFuture<Boolean> awaitCommit(LogPosition offered) {
     Waiter waiter = new Waiter(offered, new CompletableFuture<>());

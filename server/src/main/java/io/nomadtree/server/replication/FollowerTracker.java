@@ -106,7 +106,9 @@ final class FollowerTracker {
     return isCaughtUp;
   }
 
-  /** Returns whether the follower keeps up, so that it gets each new entry without an ack before. */
+  /**
+   * Returns whether the follower keeps up, so that it gets each new entry without an ack before.
+   */
   boolean isStreaming() {
     return isCaughtUp && unansweredSequence == 0 && state.matchIndex() >= termStartIndex;
   }

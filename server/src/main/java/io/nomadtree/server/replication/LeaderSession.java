@@ -1,15 +1,15 @@
 package io.nomadtree.server.replication;
 
-import java.util.function.Consumer;
-import io.nomadtree.server.replication.proto.LogPosition;
 import com.google.protobuf.ByteString;
 import io.nomadtree.server.replication.proto.Entry;
+import io.nomadtree.server.replication.proto.LogPosition;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,6 +1,5 @@
 package io.nomadtree.server.replication;
 
-import java.util.function.Consumer;
 import static io.nomadtree.server.replication.RaftTimers.TIME_SCALE;
 
 import io.microraft.QueryPolicy;
@@ -35,6 +34,7 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,7 +59,7 @@ final class RaftDriver {
   private final ReplicaContext context;
   private final ReplicaLog log;
   private final Membership membership;
-private final RejoinProtocol rejoin;
+  private final RejoinProtocol rejoin;
   private final RaftTimers timers;
   private final RaftStorage storage;
   private final RaftNodeImpl node;
@@ -89,7 +89,7 @@ private final RejoinProtocol rejoin;
     this.context = context;
     this.log = log;
     this.membership = membership;
-this.rejoin = rejoin;
+    this.rejoin = rejoin;
     timers =
         new RaftTimers(context.environment(), scheduler, () -> getElections().abandonElection());
     storage = new RaftStorage(context, log, membership, this::getState);

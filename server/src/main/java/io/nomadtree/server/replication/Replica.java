@@ -1,6 +1,5 @@
 package io.nomadtree.server.replication;
 
-import java.util.function.Consumer;
 import com.google.protobuf.ByteString;
 import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.protocol.ErrorCode;
@@ -17,6 +16,7 @@ import io.nomadtree.server.storage.StorageEngine;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
@@ -54,7 +54,7 @@ final class Replica implements ReplicatedLog {
   private boolean isStopping;
   private volatile boolean isTickPending;
   private volatile @Nullable IdlePeriod idlePeriod;
-private volatile @Nullable CommitWitness witness;
+  private volatile @Nullable CommitWitness witness;
   private volatile LogStatus status = new LogStatus(0, 0, 0, 0, "the recovery of its store", null);
 
   Replica(
@@ -434,7 +434,7 @@ private volatile @Nullable CommitWitness witness;
 
   private void publishStatus() {
     idlePeriod = active == null ? null : active.getIdlePeriod();
-witness = active == null ? null : active.getWitness();
+    witness = active == null ? null : active.getWitness();
     status =
         active == null || state == null
             ? new LogStatus(0, log.getTerm(), 0, 0, describeInactivity(), null)

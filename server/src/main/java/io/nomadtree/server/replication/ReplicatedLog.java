@@ -1,11 +1,11 @@
 package io.nomadtree.server.replication;
 
-import java.util.function.Consumer;
-import io.nomadtree.server.replication.proto.LogPosition;
 import com.google.protobuf.ByteString;
 import io.nomadtree.server.replication.proto.GroupConfiguration;
 import io.nomadtree.server.replication.proto.GroupPlacement;
+import io.nomadtree.server.replication.proto.LogPosition;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,9 +23,9 @@ public interface ReplicatedLog {
   CompletableFuture<Void> append(long term, ByteString entry);
 
   /**
-   * Sends the entries so far to {@code nodeId} at once, and passes the last one's position to {@code
-   * onOffer} when they are durable here. That node's {@link CommitWitness} can then prove their
-   * commit. There is no offer unless the two nodes are a majority.
+   * Sends the entries so far to {@code nodeId} at once, and passes the last one's position to
+   * {@code onOffer} when they are durable here. That node's {@link CommitWitness} can then prove
+   * their commit. There is no offer unless the two nodes are a majority.
    */
   default void offerToWitness(long term, int nodeId, Consumer<LogPosition> onOffer) {}
 

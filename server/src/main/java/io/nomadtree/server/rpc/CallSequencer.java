@@ -1,6 +1,5 @@
 package io.nomadtree.server.rpc;
 
-import io.nomadtree.server.replication.CommitWitness;
 import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.server.proto.CallSequence;
@@ -8,6 +7,7 @@ import io.nomadtree.server.proto.ConsumerUpdate;
 import io.nomadtree.server.proto.LeaderHint;
 import io.nomadtree.server.proto.ShardRequest;
 import io.nomadtree.server.proto.ShardResponse;
+import io.nomadtree.server.replication.CommitWitness;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;

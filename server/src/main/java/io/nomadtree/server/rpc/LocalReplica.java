@@ -1,11 +1,11 @@
 package io.nomadtree.server.rpc;
 
-import io.nomadtree.server.replication.CommitWitness;
-import org.jspecify.annotations.Nullable;
 import io.nomadtree.server.proto.LeaderHint;
 import io.nomadtree.server.proto.ShardRequest;
 import io.nomadtree.server.proto.ShardResponse;
+import io.nomadtree.server.replication.CommitWitness;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** What the router needs from a shard replica on its own node. All methods are thread-safe. */
 public interface LocalReplica {

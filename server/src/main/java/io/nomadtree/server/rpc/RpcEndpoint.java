@@ -1,6 +1,5 @@
 package io.nomadtree.server.rpc;
 
-import org.jspecify.annotations.Nullable;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import io.nomadtree.core.NomadtreeException;
@@ -18,6 +17,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Carries {@link RpcMessage}s between nodes, and answers the requests for this node's replicas. A

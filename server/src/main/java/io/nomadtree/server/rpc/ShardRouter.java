@@ -1,11 +1,10 @@
 package io.nomadtree.server.rpc;
 
-import io.nomadtree.server.replication.CommitWitness;
-import org.jspecify.annotations.Nullable;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.server.proto.RpcMessage;
 import io.nomadtree.server.proto.ShardRequest;
 import io.nomadtree.server.proto.ShardResponse;
+import io.nomadtree.server.replication.CommitWitness;
 import io.nomadtree.server.runtime.Environment;
 import io.nomadtree.server.runtime.Scheduler;
 import io.nomadtree.server.runtime.Transport;
@@ -18,6 +17,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends requests to the leaders of shards, by the shard map. A request can be sent again, so

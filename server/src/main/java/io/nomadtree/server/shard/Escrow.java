@@ -1,10 +1,10 @@
 package io.nomadtree.server.shard;
 
-import java.util.ArrayList;
 import io.nomadtree.core.Values;
 import io.nomadtree.core.rules.CounterConstraint;
 import io.nomadtree.protocol.Value;
 import java.math.BigDecimal;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BinaryOperator;
 import java.util.function.Supplier;
@@ -29,7 +29,8 @@ public record Escrow(
     @Nullable BigDecimal upperBound,
     @Nullable BigDecimal failsBelow,
     CounterConstraint constraint,
-    boolean hasFraction, boolean hasFallbacks) {
+    boolean hasFraction,
+    boolean hasFallbacks) {
 
   /** The values are decimals. {@code operand} is the delta, which is absent for an expect. */
   static Escrow of(Value operand, @Nullable Value min, @Nullable Value max, boolean hasFallback) {
@@ -42,12 +43,20 @@ public record Escrow(
         max == null ? null : Values.toNumber(max),
         lowerBound == null ? null : lowerBound.subtract(delta),
         CounterConstraint.NONE,
-        delta.scale() > 0 && delta.stripTrailingZeros().scale() > 0, hasFallback);
+        delta.scale() > 0 && delta.stripTrailingZeros().scale() > 0,
+        hasFallback);
   }
 
   Escrow withConstraint(CounterConstraint newConstraint) {
     return new Escrow(
-        decrease, increase, lowerBound, upperBound, failsBelow, newConstraint, hasFraction, hasFallbacks);
+        decrease,
+        increase,
+        lowerBound,
+        upperBound,
+        failsBelow,
+        newConstraint,
+        hasFraction,
+        hasFallbacks);
   }
 
   /** Returns whether the encoding has {@link #constraint} and {@link #hasFraction}. */
@@ -66,7 +75,8 @@ public record Escrow(
             ? new CounterConstraint(
                 parse(input.readText()), parse(input.readText()), input.readInt() != 0)
             : CounterConstraint.NONE,
-        isExtended && input.readInt() != 0, hasFallbacks);
+        isExtended && input.readInt() != 0,
+        hasFallbacks);
   }
 
   void writeTo(PackedWriter output) {
@@ -95,8 +105,9 @@ public record Escrow(
   /**
    * Returns whether all guards of all holders pass, or all fail, for every subset and order of
    * their operations. A guard that fails must see every earlier write, because its verdict names
-   * one. A fallback names none, so the holders that always fall back do not count. Additions that pass must also keep each holder's {@link #constraint}. It calls {@code
-   * currentValue} only if the answer depends on it.
+   * one. A fallback names none, so the holders that always fall back do not count. Additions that
+   * pass must also keep each holder's {@link #constraint}. It calls {@code currentValue} only if
+   * the answer depends on it.
    */
   static boolean canShare(List<Escrow> holders, Supplier<Value> currentValue) {
     boolean hasBound = false;
@@ -181,7 +192,8 @@ public record Escrow(
         select(upperBound, other.upperBound, BigDecimal::min),
         failsBelow == null || other.failsBelow == null ? null : failsBelow.min(other.failsBelow),
         constraint.intersect(other.constraint),
-        hasFraction || other.hasFraction, hasFallbacks && other.hasFallbacks);
+        hasFraction || other.hasFraction,
+        hasFallbacks && other.hasFallbacks);
   }
 
   private static @Nullable BigDecimal select(

@@ -1,14 +1,13 @@
 package io.nomadtree.server.shard;
 
-import java.util.function.Consumer;
-import io.nomadtree.server.replication.CommitWitness;
-import io.nomadtree.server.replication.proto.LogPosition;
 import com.google.protobuf.ByteString;
 import io.nomadtree.core.Timestamps;
 import io.nomadtree.server.proto.AttemptKey;
 import io.nomadtree.server.proto.ShardCounters;
 import io.nomadtree.server.proto.ShardEntry;
+import io.nomadtree.server.replication.CommitWitness;
 import io.nomadtree.server.replication.ReplicatedLog;
+import io.nomadtree.server.replication.proto.LogPosition;
 import io.nomadtree.server.rpc.Futures;
 import io.nomadtree.server.rpc.KeyRange;
 import io.nomadtree.server.runtime.Environment;
@@ -19,6 +18,7 @@ import java.util.Map;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 
 /**
  * One term in which this replica leads its shard: the log, the hybrid logical clock and the timers.
@@ -219,8 +219,8 @@ public final class Leadership implements Scheduler {
   }
 
   /**
-   * Completes once a majority has confirmed that no later leader existed when it was called, and the
-   * state has each entry that another node has acted on by then.
+   * Completes once a majority has confirmed that no later leader existed when it was called, and
+   * the state has each entry that another node has acted on by then.
    */
   public CompletableFuture<Void> confirm() {
     CompletableFuture<Void> confirmed = log.confirmLeadership(term);

@@ -63,7 +63,8 @@ public record Lock(LockMode mode, @Nullable Escrow escrow) {
       DecodedOperation.FieldAccess access, CounterConstraint constraint) {
     return new Lock(
         LockMode.ESCROW,
-        Escrow.of(access.operand(), access.min(), access.max(), !access.otherwise().isEmpty()).withConstraint(constraint));
+        Escrow.of(access.operand(), access.min(), access.max(), !access.otherwise().isEmpty())
+            .withConstraint(constraint));
   }
 
   static Lock read(PackedReader input) {
@@ -73,7 +74,10 @@ public record Lock(LockMode mode, @Nullable Escrow escrow) {
       case READ -> READ;
       case WRITE -> WRITE;
       case EXCLUSIVE -> EXCLUSIVE;
-      case ESCROW -> new Lock(mode, Escrow.read(input, (tag & EXTENDED_ESCROW_FLAG) != 0, (tag & FALLBACKS_FLAG) != 0));
+      case ESCROW ->
+          new Lock(
+              mode,
+              Escrow.read(input, (tag & EXTENDED_ESCROW_FLAG) != 0, (tag & FALLBACKS_FLAG) != 0));
       default -> new Lock(mode, null);
     };
   }
@@ -81,7 +85,10 @@ public record Lock(LockMode mode, @Nullable Escrow escrow) {
   void writeTo(PackedWriter output) {
     boolean isExtended = escrow != null && escrow.isExtended();
     boolean hasFallbacks = escrow != null && escrow.hasFallbacks();
-    output.writeInt(mode.getNumber() | (isExtended ? EXTENDED_ESCROW_FLAG : 0) | (hasFallbacks ? FALLBACKS_FLAG : 0));
+    output.writeInt(
+        mode.getNumber()
+            | (isExtended ? EXTENDED_ESCROW_FLAG : 0)
+            | (hasFallbacks ? FALLBACKS_FLAG : 0));
     if (escrow != null) {
       escrow.writeTo(output);
     }

@@ -1,14 +1,14 @@
 package io.nomadtree.server.shard;
 
-import io.nomadtree.server.replication.CommitWitness;
-import org.jspecify.annotations.Nullable;
 import io.nomadtree.server.proto.AttemptKey;
+import io.nomadtree.server.replication.CommitWitness;
 import io.nomadtree.server.tree.NodeHistory;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** An attempt that holds locks on this shard. Confined to the shard's scheduler. */
 final class LockHolder {

@@ -1,8 +1,7 @@
 package io.nomadtree.server.shard;
 
-import io.nomadtree.core.Values;
-import java.util.HashMap;
 import io.nomadtree.core.NodeId;
+import io.nomadtree.core.Values;
 import io.nomadtree.protocol.Value;
 import io.nomadtree.server.proto.AttemptKey;
 import io.nomadtree.server.proto.LockMode;
@@ -13,13 +12,12 @@ import io.nomadtree.server.tree.NodeHistory;
 import io.nomadtree.server.tree.TreeReader;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
@@ -56,7 +54,12 @@ final class LockTable {
     }
 
     void addClaims(Map<LockKey, Lock> claims) {
-      blockedLocks.forEach(blocked -> claims.merge(blocked.key, blocked.lock, (first, second) -> first.add(second, blocked.key.isPartition())));
+      blockedLocks.forEach(
+          blocked ->
+              claims.merge(
+                  blocked.key,
+                  blocked.lock,
+                  (first, second) -> first.add(second, blocked.key.isPartition())));
     }
   }
 
@@ -242,7 +245,9 @@ final class LockTable {
             blockers.add(Objects.requireNonNull(sharer.holder));
           }
         }
-      } else if (self == null && !claims.isEmpty() && isClaimed(request, claims.get(request.key), values)) {
+      } else if (self == null
+          && !claims.isEmpty()
+          && isClaimed(request, claims.get(request.key), values)) {
         // An attempt that holds locks passes the waiters, which can be waiting for it.
         blocked.add(request);
       }

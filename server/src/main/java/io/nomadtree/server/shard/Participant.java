@@ -1,7 +1,5 @@
 package io.nomadtree.server.shard;
 
-import io.nomadtree.server.tree.NodeHistory;
-import io.nomadtree.server.replication.proto.LogPosition;
 import io.nomadtree.server.proto.AttemptKey;
 import io.nomadtree.server.proto.Finish;
 import io.nomadtree.server.proto.PrepareRequest;
@@ -9,9 +7,11 @@ import io.nomadtree.server.proto.PrepareResponse;
 import io.nomadtree.server.proto.PreparedRound;
 import io.nomadtree.server.proto.ShardEntry;
 import io.nomadtree.server.proto.ShardRequest;
+import io.nomadtree.server.replication.proto.LogPosition;
 import io.nomadtree.server.rpc.Futures;
 import io.nomadtree.server.rpc.KeyRange;
 import io.nomadtree.server.rpc.ShardRouter;
+import io.nomadtree.server.tree.NodeHistory;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -167,7 +167,7 @@ public final class Participant {
 
   private PrepareResponse createResponse(
       LockHolder holder, FactReader.Result read, long releaseCount, LogPosition offered) {
- PrepareResponse.Builder response =
+    PrepareResponse.Builder response =
         PrepareResponse.newBuilder()
             .setOutcome(PrepareResponse.Outcome.PREPARED)
             .setToken(holder.token)

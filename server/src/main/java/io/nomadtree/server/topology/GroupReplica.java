@@ -1,11 +1,10 @@
 package io.nomadtree.server.topology;
 
-import io.nomadtree.server.replication.CommitWitness;
-import org.jspecify.annotations.Nullable;
 import io.nomadtree.protocol.ReplicaStatus;
 import io.nomadtree.server.proto.LeaderHint;
 import io.nomadtree.server.proto.ShardRequest;
 import io.nomadtree.server.proto.ShardResponse;
+import io.nomadtree.server.replication.CommitWitness;
 import io.nomadtree.server.replication.ReplicatedLog;
 import io.nomadtree.server.replication.ReplicatedStateMachine;
 import io.nomadtree.server.replication.Replication;
@@ -23,6 +22,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A replica that answers routed requests while it leads its group. A subclass supplies the state

@@ -1,12 +1,12 @@
 package io.nomadtree.server.replication;
 
-import io.nomadtree.server.replication.proto.LogPosition;
 import static io.nomadtree.server.replication.HistoryChecker.check;
 
 import com.google.protobuf.ByteString;
 import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.server.replication.proto.GroupPlacement;
+import io.nomadtree.server.replication.proto.LogPosition;
 import io.nomadtree.server.rpc.Futures;
 import io.nomadtree.server.runtime.Scheduler;
 import io.nomadtree.server.storage.KeyValueStore;

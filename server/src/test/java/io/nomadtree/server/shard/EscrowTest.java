@@ -26,7 +26,8 @@ class EscrowTest {
 
   private static Escrow toEscrow(Add add) {
     Value min = add.getMin().isEmpty() ? null : Values.ofDecimal(new BigDecimal(add.getMin()));
-    return Escrow.of(Values.ofDecimal(new BigDecimal(add.getDelta())), min, null, add.getOtherwiseCount() > 0);
+    return Escrow.of(
+        Values.ofDecimal(new BigDecimal(add.getDelta())), min, null, add.getOtherwiseCount() > 0);
   }
 
   private static boolean canShare(int value, List<Add> adds) {
