@@ -2,6 +2,7 @@ package io.nomadtree.core.codec;
 
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
+import com.github.luben.zstd.ZstdDecompressCtx;
 import com.github.luben.zstd.ZstdException;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -9,6 +10,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.protocol.Changes;
 import io.nomadtree.protocol.ErrorCode;
+import java.util.function.LongConsumer;
 
 /** The encoding of a download chunk: one zstd frame that holds a serialized {@link Changes}. */
 public final class Chunks {
@@ -24,6 +26,9 @@ public final class Chunks {
   /** The output needs as much room as the input, and is usually a quarter of it. */
   private static final ThreadLocal<byte[]> BUFFERS =
       ThreadLocal.withInitial(() -> new byte[BUFFER_BYTES]);
+
+  private static final ThreadLocal<ZstdDecompressCtx> DECOMPRESSORS =
+      ThreadLocal.withInitial(ZstdDecompressCtx::new);
 
   private Chunks() {}
 
@@ -47,6 +52,15 @@ public final class Chunks {
   public static long getContentBytes(ByteString chunk) {
     return Zstd.getFrameContentSize(
         chunk.substring(0, Math.min(chunk.size(), MAX_FRAME_HEADER_BYTES)).toByteArray());
+  }
+
+  /** Reverses {@link #compress}. {@code reserver} first gets the size of the result. */
+  public static byte[] decompress(byte[] frame, LongConsumer reserver) {
+    int size = Math.toIntExact(Zstd.getFrameContentSize(frame));
+    reserver.accept(size);
+    byte[] content = new byte[size];
+    DECOMPRESSORS.get().decompressByteArray(content, 0, size, frame, 0, frame.length);
+    return content;
   }
 
   public static Changes decode(ByteString chunk) {

@@ -10,6 +10,7 @@ import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.core.TransactionIds;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.Metadata;
+import io.nomadtree.protocol.Operation;
 import io.nomadtree.protocol.Redirect;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.TransactionId;
@@ -43,6 +44,20 @@ public final class TransactionReader {
     } catch (CanonicalInput.NotCanonicalException e) {
       return readNormalized(serialized);
     }
+  }
+
+  /** Returns a view of the well-formed {@code operation}, which yields {@code createdNode}. */
+  public DecodedOperation readOperation(Operation operation, @Nullable NodeId createdNode) {
+    ByteString wrapped = Transaction.newBuilder().addOperations(operation).build().toByteString();
+    DecodedOperation decoded = read(wrapped).operations().get(0);
+    if (createdNode != null && decoded instanceof DecodedOperation.Insertion insert) {
+      return new DecodedOperation.Insertion(
+          createdNode, insert.parent(), insert.name(), insert.fields(), insert.isReplayed());
+    }
+    return createdNode != null && decoded instanceof DecodedOperation.Ensuring ensure
+        ? new DecodedOperation.Ensuring(
+            createdNode, ensure.parent(), ensure.name(), ensure.isReplayed())
+        : decoded;
   }
 
   /** Protobuf allows other encodings than the one that its libraries write, and unknown fields. */

@@ -52,6 +52,32 @@ class ChangeFeedTest extends OfficeTestBase {
   }
 
   @Test
+  void showsThePathsAndValuesOfEachEventOfOnePage() {
+    String acme = admin.getId("~/west/acme");
+    String ensure = "{'op':'ensure','parent':'%s','name':'orders'}".formatted(acme);
+    String fields = "{'t\\u00e4\\\\':'\\n\\ud83d\\ude00','a':-0.50,'b':10,'c':true}";
+    admin.commit(ensure, formatInsert("~/west/acme/orders", "\\u00e9\\\\", fields));
+    admin.commit("{'op':'rename','node':'~/west','name':'north'}");
+    admin.commit(ensure, "{'op':'insert','parent':'~/north/acme/orders'}");
+    admin.commit("{'op':'delete','node':'~/north/acme/orders'}");
+    admin.commit(ensure, formatSet(acme, "phone", 0));
+
+    JsonNode events = admin.get("/v1/feed?from=%s&path=~", start).get("events");
+
+    assertThat(admin.summarize(events, "/effects/0/path", "/effects/1/path"))
+        .containsExactly(
+            "~/west/acme/orders ~/west/acme/orders/\u00e9\\",
+            "~/north",
+            "~/north/acme/orders ~/north/acme/orders/(ID)",
+            "~/north/acme/orders",
+            "~/north/acme/orders ~/north/acme");
+    JsonNode inserted = events.at("/0/effects/1/fields");
+    assertThat(inserted.get("t\u00e4\\").textValue()).isEqualTo("\n\ud83d\ude00");
+    assertThat(Stream.of("a", "b", "c").map(name -> inserted.get(name).toString()))
+        .containsExactly("-0.50", "10", "true");
+  }
+
+  @Test
   void withholdsWhatWasOutsidePathAtCommit() {
     String acme = admin.getId("~/west/acme");
     Device rep = openDevice(west);

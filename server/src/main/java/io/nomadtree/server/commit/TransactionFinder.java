@@ -272,7 +272,8 @@ public final class TransactionFinder {
     return createRecord(stored, TransactionHeads.parseHead(stored));
   }
 
-  private static TransactionRecord.Builder createRecord(
+  /** {@code transaction} is that of {@code stored}, or a part of it. */
+  public static TransactionRecord.Builder createRecord(
       StoredTransaction stored, Transaction transaction) {
     return TransactionRecord.newBuilder()
         .setTransaction(

@@ -8,6 +8,7 @@ import io.nomadtree.server.proto.ShardResponse;
 import io.nomadtree.server.proto.StoredTransaction;
 import io.nomadtree.server.rpc.BudgetedCalls;
 import io.nomadtree.server.rpc.ShardMap;
+import io.nomadtree.server.storage.Messages;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -124,7 +125,8 @@ final class FeedMerger {
         .setThrough(Math.max(after, through))
         .addAllTransactions(
             parts.stream()
-                .flatMap(part -> part.getTransactionsList().stream())
+                .flatMap(part -> part.getEncodedTransactionsList().stream())
+                .map(bytes -> Messages.parse(StoredTransaction.parser(), bytes))
                 .filter(stored -> getTimestamp(stored) > after && getTimestamp(stored) <= through)
                 .sorted(Comparator.comparingLong(FeedMerger::getTimestamp))
                 .toList())

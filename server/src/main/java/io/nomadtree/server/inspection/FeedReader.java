@@ -1,18 +1,20 @@
 package io.nomadtree.server.inspection;
 
-import io.nomadtree.protocol.Verdict;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import io.nomadtree.server.commit.Coordinator;
 import io.nomadtree.server.proto.FeedPage;
 import io.nomadtree.server.proto.FeedQuery;
 import io.nomadtree.server.proto.ShardCounters;
-import io.nomadtree.server.proto.StoredTransaction;
+import io.nomadtree.server.rpc.KeyRange;
 import io.nomadtree.server.runtime.MemoryAccount;
 import io.nomadtree.server.runtime.MemoryBudget;
+import io.nomadtree.server.shard.ChunkCache;
+import io.nomadtree.server.shard.EncodedTransaction;
 import io.nomadtree.server.shard.Leadership;
 import io.nomadtree.server.shard.ReadGate;
 import io.nomadtree.server.shard.ShardKeys;
 import io.nomadtree.server.shard.ShardState;
-import io.nomadtree.server.shard.TransactionStore;
 import io.nomadtree.server.shard.VerdictCursor;
 import java.util.concurrent.CompletableFuture;
 
@@ -31,8 +33,15 @@ final class FeedReader {
   private final ReadGate gate;
   private final Coordinator coordinator;
   private final MemoryBudget budget;
+  private final ChunkCache chunks;
 
-  FeedReader(Leadership leadership, ReadGate gate, Coordinator coordinator, MemoryBudget budget) {
+  FeedReader(
+      Leadership leadership,
+      ReadGate gate,
+      Coordinator coordinator,
+      MemoryBudget budget,
+      ChunkCache chunks) {
+    this.chunks = chunks;
     this.budget = budget;
     this.leadership = leadership;
     this.gate = gate;
@@ -67,7 +76,8 @@ final class FeedReader {
     long after = query.getAfter() == 0 ? state.getCounters().getHorizon() : query.getAfter();
     byte[] prefix = ShardKeys.TransactionIndex.ALL.getPrefix("");
     try (VerdictCursor cursor =
-        new VerdictCursor(state.getStore(), prefix, after, memory::reserveTemporary)) {
+        new VerdictCursor(
+            state.getStore(), prefix, after, memory::reserveTemporary, state.getEpochs(), chunks)) {
       // The horizon can have advanced before the cursor was opened.
       long horizon = state.getCounters().getHorizon();
       if (query.getAfter() != 0) {
@@ -77,26 +87,28 @@ final class FeedReader {
       int maxBytes = query.getMaxBytes() == 0 ? MAX_PAGE_BYTES : query.getMaxBytes();
       long byteCount = 0;
       int count = 0;
-      for (StoredTransaction stored; (stored = cursor.readNext()) != null; ) {
-        Verdict verdict = stored.getVerdict();
-        if (verdict.getTimestamp() > query.getThrough()) {
+      KeyRange range = leadership.getRange();
+      for (EncodedTransaction next; (next = cursor.readNextEncoded()) != null; ) {
+        if (next.timestamp() > query.getThrough()) {
           break;
         }
-        if (verdict.getTimestamp() > page.getAfter()
-            && leadership.getRange().contains(verdict.getTransaction().getHomeKey())) {
+        if (next.timestamp() > page.getAfter() && range.contains(next.homeKey())) {
           if (count++ == query.getMaxCount() || byteCount >= maxBytes) {
             page.getKeysBuilder().setHasMore(true);
-            return page.setThrough(verdict.getTimestamp() - 1).build();
+            return page.setThrough(next.timestamp() - 1).build();
           }
+          ByteString bytes = next.bytes();
           if (query.getListsKeys()) {
-            page.getKeysBuilder()
-                .addTimestamps(verdict.getTimestamp())
-                .addByteCounts(stored.getSerializedSize());
+            page.getKeysBuilder().addTimestamps(next.timestamp()).addByteCounts(bytes.size());
           } else {
-            memory.addBytes(stored.getSerializedSize());
-            page.addTransactions(TransactionStore.copyTransaction(stored));
+            memory.addBytes(bytes.size());
+            // A range would keep a large chunk in memory.
+            page.addEncodedTransactions(
+                next.chunkBytes() <= ChunkCache.MAX_CHUNK_BYTES
+                    ? bytes
+                    : UnsafeByteOperations.unsafeWrap(bytes.toByteArray()));
           }
-          byteCount += stored.getSerializedSize();
+          byteCount += bytes.size();
         }
       }
       return page.setThrough(query.getThrough()).build();

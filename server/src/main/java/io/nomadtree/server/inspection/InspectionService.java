@@ -28,6 +28,7 @@ import io.nomadtree.server.rules.SourcePageCache;
 import io.nomadtree.server.rules.SourceReader;
 import io.nomadtree.server.runtime.MemoryAccount;
 import io.nomadtree.server.runtime.MemoryBudget;
+import io.nomadtree.server.shard.ChunkCache;
 import io.nomadtree.server.shard.Leadership;
 import io.nomadtree.server.shard.ReadGate;
 import io.nomadtree.server.shard.ShardKeys;
@@ -74,13 +75,14 @@ public final class InspectionService {
       RetryLinkMigration retryLinks,
       Notices notices,
       SourcePageCache sourcePages,
+      ChunkCache feedChunks,
       BooleanSupplier awaitsRestore) {
     this.retryLinks = retryLinks;
     this.awaitsRestore = awaitsRestore;
     this.leadership = leadership;
     this.gate = gate;
     this.budget = budget;
-    feed = new FeedReader(leadership, gate, coordinator, budget);
+    feed = new FeedReader(leadership, gate, coordinator, budget, feedChunks);
     consumers = new ConsumerRegistry(leadership, gate);
     idempotencySecret = new IdempotencySecret(leadership);
     changes = new ChangePublisher(leadership, router);

@@ -77,13 +77,23 @@ public final class Json {
         });
   }
 
-  /** Returns a value that {@link #write} copies from {@code text}, an earlier result of it. */
-  public static JsonNode createRawValue(byte[] text) {
+  /** Returns a generator of what {@link #write} writes. Closing it leaves {@code output} open. */
+  public static JsonGenerator createGenerator(OutputStream output) throws IOException {
+    return MAPPER.createGenerator(output).disable(JsonGenerator.Feature.AUTO_CLOSE_TARGET);
+  }
+
+  /** Writes one JSON value in UTF-8. */
+  public interface TextWriter {
+    void writeText(OutputStream output) throws IOException;
+  }
+
+  /** Returns a value whose text {@code writer} produces when {@link #write} reaches it. */
+  public static JsonNode createRawValue(TextWriter writer) {
     return createLazyValue(
         json -> {
           json.writeRawValue("");
           json.flush();
-          ((OutputStream) json.getOutputTarget()).write(text);
+          writer.writeText((OutputStream) json.getOutputTarget());
         });
   }
 

@@ -5,22 +5,17 @@ import com.fasterxml.jackson.core.SerializableString;
 import com.fasterxml.jackson.core.io.SerializedString;
 import com.google.protobuf.ByteString;
 import io.nomadtree.core.NodeId;
-import io.nomadtree.core.TransactionIds;
-import io.nomadtree.core.Values;
-import io.nomadtree.protocol.Add;
-import io.nomadtree.protocol.Expect;
-import io.nomadtree.protocol.Field;
-import io.nomadtree.protocol.Insert;
+import io.nomadtree.core.OperationNodes;
+import io.nomadtree.core.codec.DecodedOperation;
+import io.nomadtree.core.codec.InsertedFields;
+import io.nomadtree.core.codec.WireReader;
 import io.nomadtree.protocol.Operation;
 import io.nomadtree.protocol.OperationKind;
 import io.nomadtree.protocol.Reference;
-import io.nomadtree.protocol.SetField;
 import io.nomadtree.protocol.Value;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.util.EnumMap;
-import java.util.HexFormat;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -40,7 +35,7 @@ public final class OperationWriter {
     PINNED_TIMESTAMPS
   }
 
-  private static final HexFormat HEX = HexFormat.of();
+  private static final int FIELD_NAME_SLOT_COUNT = 64;
   private static final SerializableString OP = new SerializedString("op");
   private static final SerializableString ID = new SerializedString("id");
   private static final SerializableString NODE = new SerializedString("node");
@@ -54,12 +49,12 @@ public final class OperationWriter {
   private static final SerializableString PINNED = new SerializedString("pinned");
   private static final SerializableString PINNED_TIMESTAMP =
       new SerializedString("pinnedTimestamp");
-  private static final Map<Operation.KindCase, SerializableString> KIND_NAMES =
-      new EnumMap<>(Operation.KindCase.class);
+  private static final Map<OperationKind, SerializableString> KIND_NAMES =
+      new EnumMap<>(OperationKind.class);
 
   static {
-    for (Operation.KindCase kind : Operation.KindCase.values()) {
-      String name = TransactionJson.formatKind(OperationKind.forNumber(kind.getNumber()));
+    for (OperationKind kind : OperationKind.values()) {
+      String name = TransactionJson.formatKind(kind);
       if (name != null) {
         KIND_NAMES.put(kind, new SerializedString(name));
       }
@@ -67,49 +62,117 @@ public final class OperationWriter {
   }
 
   private final JsonGenerator json;
-  private final byte[] idBytes = new byte[NodeId.BYTE_COUNT];
-  private final byte[] idDigits = new byte[2 * NodeId.BYTE_COUNT];
+  private final HexWriter hex;
+
+  /** Recent names of inserted fields, by a hash of their bytes. */
+  private final @Nullable SerializableString[] fieldNames =
+      new SerializableString[FIELD_NAME_SLOT_COUNT];
+
   private Set<Detail> details = Set.of();
 
   public OperationWriter(JsonGenerator json) {
     this.json = json;
+    hex = new HexWriter(json);
   }
 
-  /** Writes into the open object. {@code operation} yields {@code createdNode}. */
-  public void writeMembers(
-      Operation operation, @Nullable NodeId createdNode, Set<Detail> shownDetails)
+  /** Writes into the open object. */
+  public void writeMembers(DecodedOperation operation, Set<Detail> shownDetails)
       throws IOException {
     details = shownDetails;
     json.writeFieldName(OP);
-    json.writeString(KIND_NAMES.get(operation.getKindCase()));
-    switch (operation.getKindCase()) {
-      case INSERT -> writeInsert(operation.getInsert());
-      case ENSURE -> {
-        writeParent(operation.getEnsure().getParent());
-        writeName(operation.getEnsure().getName());
+    json.writeString(KIND_NAMES.get(operation.kind()));
+    switch (operation) {
+      case DecodedOperation.Creation creation -> writeCreation(creation);
+      case DecodedOperation.FieldAccess access -> writeFieldAccess(access);
+      case DecodedOperation.Other other -> writeOther(other.operation());
+    }
+  }
+
+  private void writeCreation(DecodedOperation.Creation creation) throws IOException {
+    writeParent(creation.parent());
+    writeName(creation.name());
+    if (creation instanceof DecodedOperation.Insertion insertion) {
+      json.writeFieldName(FIELDS);
+      json.writeStartObject();
+      for (InsertedFields.Cursor field = insertion.fields().openCursor(); field.nextField(); ) {
+        json.writeFieldName(getFieldName(field));
+        writeEncodedValue(field);
       }
-      case SET -> writeSetField(operation.getSet());
-      case MAX -> writeSetField(operation.getMax());
-      case MIN -> writeSetField(operation.getMin());
+      json.writeEndObject();
+    }
+    writeNode(ID, creation.node());
+  }
+
+  private SerializableString getFieldName(InsertedFields.Cursor field) {
+    int hash = 0;
+    for (int index = 0; index < field.getNameLength(); index++) {
+      hash = 31 * hash + field.getArray()[field.getNameStart() + index];
+    }
+    int slot = hash & (FIELD_NAME_SLOT_COUNT - 1);
+    SerializableString name = fieldNames[slot];
+    if (name == null || !field.hasName(name.asUnquotedUTF8())) {
+      name = new SerializedString(field.decodeName());
+      fieldNames[slot] = name;
+    }
+    return name;
+  }
+
+  /** A text is copied from the transaction's bytes. */
+  private void writeEncodedValue(InsertedFields.Cursor field) throws IOException {
+    int start = field.getValueStart();
+    WireReader value = new WireReader(field.getArray(), start, start + field.getValueLength());
+    if (value.nextField() && value.getNumber() == Value.TEXT_FIELD_NUMBER) {
+      json.writeUTF8String(field.getArray(), value.getStart(), value.getLength());
+    } else if (value.getNumber() == Value.DECIMAL_FIELD_NUMBER) {
+      writeDecimal(value.getText());
+    } else {
+      writeValue(field.decodeValue());
+    }
+  }
+
+  private void writeFieldAccess(DecodedOperation.FieldAccess access) throws IOException {
+    writeNode(NODE, access.node());
+    json.writeFieldName(FIELD);
+    json.writeString(access.field());
+    switch (access.kind()) {
       case REPOINT -> {
-        writeCell(operation.getRepoint().getNode(), operation.getRepoint().getField());
         json.writeFieldName("target");
-        writeReference(operation.getRepoint().getValue().getReference());
+        writeReference(access.operand().getReference());
       }
-      case MOVE -> {
-        writeNode(NODE, operation.getMove().getNode());
-        writeParent(operation.getMove().getParent());
+      case ADD -> {
+        json.writeFieldName(DELTA);
+        writeValue(access.operand());
       }
-      case RENAME -> {
-        writeNode(NODE, operation.getRename().getNode());
-        writeName(operation.getRename().getName());
+      case EXPECT -> writeOptionalValue("equals", access.expected());
+      default -> {
+        json.writeFieldName(VALUE);
+        writeValue(access.operand());
       }
-      case ADD -> writeAddition(operation.getAdd());
-      case DELETE -> writeNode(NODE, operation.getDelete().getNode());
-      case EXPECT -> writeExpect(operation.getExpect());
-      case EXPECT_CHILDREN -> writeNode(NODE, operation.getExpectChildren().getNode());
+    }
+    if (details.contains(Detail.BOUNDS)) {
+      writeOptionalValue("min", access.min());
+      writeOptionalValue("max", access.max());
+    }
+    if (details.contains(Detail.OTHERWISE) && !access.otherwise().isEmpty()) {
+      json.writeArrayFieldStart("otherwise");
+      for (DecodedOperation.FieldAccess set : access.otherwise()) {
+        json.writeStartObject();
+        writeMembers(set, details);
+        json.writeEndObject();
+      }
+      json.writeEndArray();
+    }
+  }
+
+  private void writeOther(Operation operation) throws IOException {
+    NodeId subject = OperationNodes.findSubject(operation);
+    if (subject != null) {
+      writeNode(NODE, subject);
+    }
+    switch (operation.getKindCase()) {
+      case MOVE -> writeParent(NodeId.of(operation.getMove().getParent()));
+      case RENAME -> writeName(operation.getRename().getName());
       case MERGE -> {
-        writeNode(NODE, operation.getMerge().getNode());
         json.writeFieldName("into");
         writeId(operation.getMerge().getInto());
         if (operation.getMerge().getWithChildren()) {
@@ -117,87 +180,15 @@ public final class OperationWriter {
         }
       }
       case RESOLVE -> {
-        json.writeStringField(
-            "transaction", TransactionIds.format(operation.getResolve().getTransaction()));
+        json.writeFieldName("transaction");
+        hex.writeTransaction(operation.getResolve().getTransaction());
         json.writeBooleanField("dismissed", operation.getResolve().getDismissed());
       }
-      case KIND_NOT_SET -> {}
-    }
-    if (createdNode != null) {
-      json.writeFieldName(ID);
-      createdNode.write(idBytes, 0);
-      writeIdBytes();
+      default -> {}
     }
   }
 
-  private void writeInsert(Insert insert) throws IOException {
-    writeParent(insert.getParent());
-    writeName(insert.getName());
-    json.writeFieldName(FIELDS);
-    json.writeStartObject();
-    for (Field field : insert.getFieldsList()) {
-      json.writeFieldName(field.getName());
-      writeValue(field.getValue());
-    }
-    json.writeEndObject();
-  }
-
-  private void writeAddition(Add add) throws IOException {
-    writeCell(add.getNode(), add.getField());
-    json.writeFieldName(DELTA);
-    json.writeNumber(new BigDecimal(add.getDelta()));
-    if (details.contains(Detail.BOUNDS) && !add.getMin().isEmpty()) {
-      json.writeNumberField("min", new BigDecimal(add.getMin()));
-    }
-    if (details.contains(Detail.BOUNDS) && !add.getMax().isEmpty()) {
-      json.writeNumberField("max", new BigDecimal(add.getMax()));
-    }
-    writeOtherwise(add.getOtherwiseList());
-  }
-
-  private void writeExpect(Expect expect) throws IOException {
-    writeCell(expect.getNode(), expect.getField());
-    if (expect.hasEquals()) {
-      json.writeFieldName("equals");
-      writeValue(expect.getEquals());
-    }
-    if (details.contains(Detail.BOUNDS) && expect.hasMin()) {
-      json.writeFieldName("min");
-      writeValue(expect.getMin());
-    }
-    if (details.contains(Detail.BOUNDS) && expect.hasMax()) {
-      json.writeFieldName("max");
-      writeValue(expect.getMax());
-    }
-    writeOtherwise(expect.getOtherwiseList());
-  }
-
-  private void writeOtherwise(List<SetField> otherwise) throws IOException {
-    if (details.contains(Detail.OTHERWISE) && !otherwise.isEmpty()) {
-      json.writeArrayFieldStart("otherwise");
-      for (SetField set : otherwise) {
-        json.writeStartObject();
-        json.writeStringField("op", "set");
-        writeSetField(set);
-        json.writeEndObject();
-      }
-      json.writeEndArray();
-    }
-  }
-
-  private void writeSetField(SetField set) throws IOException {
-    writeCell(set.getNode(), set.getField());
-    json.writeFieldName(VALUE);
-    writeValue(set.getValue());
-  }
-
-  private void writeCell(ByteString node, String field) throws IOException {
-    writeNode(NODE, node);
-    json.writeFieldName(FIELD);
-    json.writeString(field);
-  }
-
-  private void writeParent(ByteString parent) throws IOException {
+  private void writeParent(NodeId parent) throws IOException {
     if (details.contains(Detail.POSITION)) {
       writeNode(PARENT, parent);
     }
@@ -210,11 +201,18 @@ public final class OperationWriter {
     }
   }
 
+  private void writeOptionalValue(String key, @Nullable Value value) throws IOException {
+    if (value != null) {
+      json.writeFieldName(key);
+      writeValue(value);
+    }
+  }
+
   private void writeValue(Value value) throws IOException {
     switch (value.getKindCase()) {
       case TEXT -> json.writeString(value.getText());
       case BOOLEAN -> json.writeBoolean(value.getBoolean());
-      case DECIMAL -> json.writeNumber(Values.toNumber(value));
+      case DECIMAL -> writeDecimal(value.getDecimal());
       case REFERENCE -> {
         json.writeStartObject();
         json.writeFieldName(REF);
@@ -225,6 +223,15 @@ public final class OperationWriter {
     }
   }
 
+  /** {@code text} is in plain notation. Leading zeros and the sign of zero are dropped. */
+  private void writeDecimal(String text) throws IOException {
+    if (text.charAt(text.charAt(0) == '-' ? 1 : 0) == '0') {
+      json.writeNumber(new BigDecimal(text));
+    } else {
+      json.writeNumber(text);
+    }
+  }
+
   /** Follows the key of the target. */
   private void writeReference(Reference reference) throws IOException {
     writeId(reference.getNode());
@@ -232,29 +239,20 @@ public final class OperationWriter {
     json.writeBoolean(reference.getPinned());
     if (reference.getPinned() && details.contains(Detail.PINNED_TIMESTAMPS)) {
       json.writeFieldName(PINNED_TIMESTAMP);
-      json.writeString(ValueJson.formatTimestamp(reference.getPinnedTimestamp()));
+      hex.writeTimestamp(reference.getPinnedTimestamp());
     }
   }
 
-  private void writeNode(SerializableString key, ByteString node) throws IOException {
+  private void writeNode(SerializableString key, NodeId node) throws IOException {
     json.writeFieldName(key);
-    writeId(node);
+    hex.writeNode(node);
   }
 
   private void writeId(ByteString node) throws IOException {
     if (node.size() == NodeId.BYTE_COUNT) {
-      node.copyTo(idBytes, 0);
-      writeIdBytes();
+      hex.writeNode(NodeId.of(node));
     } else {
       json.writeNull();
     }
-  }
-
-  private void writeIdBytes() throws IOException {
-    for (int index = 0; index < idBytes.length; index++) {
-      idDigits[2 * index] = (byte) HEX.toHighHexDigit(idBytes[index]);
-      idDigits[2 * index + 1] = (byte) HEX.toLowHexDigit(idBytes[index]);
-    }
-    json.writeRawUTF8String(idDigits, 0, idDigits.length);
   }
 }

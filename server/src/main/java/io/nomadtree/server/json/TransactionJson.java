@@ -6,22 +6,19 @@ import static io.nomadtree.server.json.ValueJson.formatTimestamp;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.nomadtree.core.Claims;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.core.Operations;
 import io.nomadtree.core.TransactionIds;
 import io.nomadtree.core.codec.TransactionFormat;
+import io.nomadtree.core.codec.TransactionReader;
 import io.nomadtree.protocol.CommittedOperation;
-import io.nomadtree.protocol.GuardFailure;
 import io.nomadtree.protocol.Metadata;
 import io.nomadtree.protocol.Operation;
 import io.nomadtree.protocol.OperationKind;
-import io.nomadtree.protocol.Redirect;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.TransactionRecord;
 import io.nomadtree.protocol.Verdict;
-import io.nomadtree.protocol.VerdictStatus;
 import java.util.EnumSet;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
@@ -51,12 +48,7 @@ public final class TransactionJson {
   }
 
   public static ObjectNode formatMetadata(Metadata metadata) {
-    ObjectNode json =
-        Json.createObject()
-            .put("label", formatOptional(metadata.getLabel()))
-            .put("businessKey", formatOptional(metadata.getBusinessKey()))
-            .put("deviceTimeMillis", metadata.getDeviceTimeMillis());
-    return metadata.getIsRedacted() ? json.put("redacted", true) : json;
+    return Json.buildObject(json -> new VerdictWriter(json).writeMetadata(metadata));
   }
 
   public static @Nullable String formatKind(OperationKind kind) {
@@ -84,66 +76,10 @@ public final class TransactionJson {
   }
 
   public static ObjectNode formatVerdict(Verdict verdict) {
-    ObjectNode json =
-        Json.createObject()
-            .put("transaction", TransactionIds.format(verdict.getTransaction()))
-            .put("status", verdict.getStatus().name().toLowerCase(Locale.ROOT));
-    if (verdict.getClaim().getTimestamp() != 0) {
-      json.put("firstCommitTimestamp", formatTimestamp(verdict.getClaim().getTimestamp()));
-    }
-    return verdict.getStatus() == VerdictStatus.COMMITTED
-        ? addCommit(json, verdict)
-        : addFailure(json, verdict);
+    return Json.buildObject(json -> new VerdictWriter(json).writeVerdict(verdict));
   }
 
-  private static ObjectNode addCommit(ObjectNode json, Verdict verdict) {
-    json.put("commitTimestamp", formatTimestamp(verdict.getTimestamp()));
-    verdict
-        .getFallbackIndexesList()
-        .forEach(index -> json.withArrayProperty("fallbacks").add(index));
-    verdict
-        .getNewFallbackIndexesList()
-        .forEach(index -> json.withArrayProperty("newFallbacks").add(index));
-    verdict
-        .getUnobservedIndexesList()
-        .forEach(index -> json.withArrayProperty("unobservedIndexes").add(index));
-    for (Redirect redirect : verdict.getRedirectsList()) {
-      json.withArrayProperty("redirects")
-          .addObject()
-          .put("operationIndex", redirect.getOperationIndex())
-          .put("from", formatNode(redirect.getFrom()))
-          .put("to", formatNode(redirect.getTo()));
-    }
-    return json;
-  }
-
-  private static ObjectNode addFailure(ObjectNode json, Verdict verdict) {
-    json.put("operationIndex", verdict.getOperationIndex());
-    json.set(
-        "conflict", verdict.hasConflict() ? formatCommittedOperation(verdict.getConflict()) : null);
-    json.put(
-        "dependsOn", verdict.hasDependsOn() ? TransactionIds.format(verdict.getDependsOn()) : null);
-    if (verdict.getGuardFailure() != GuardFailure.GUARD_FAILURE_UNSPECIFIED) {
-      json.put("guardFailure", verdict.getGuardFailure().name());
-    }
-    if (Claims.isWaiting(verdict)) {
-      json.put("waiting", true);
-    }
-    verdict
-        .getConflictingIndexesList()
-        .forEach(index -> json.withArrayProperty("conflictingIndexes").add(index));
-    if (verdict.hasFoundValue()) {
-      json.set("foundValue", ValueJson.formatDetailedValue(verdict.getFoundValue()));
-    }
-    if (verdict.hasError()) {
-      json.putObject("error")
-          .put("code", verdict.getError().getCode().name())
-          .put("message", verdict.getError().getMessage());
-    }
-    return json;
-  }
-
-  private static ObjectNode formatCommittedOperation(CommittedOperation operation) {
+  static ObjectNode formatCommittedOperation(CommittedOperation operation) {
     return Json.createObject()
         .put("transaction", TransactionIds.format(operation.getTransaction()))
         .put("operationIndex", operation.getOperationIndex())
@@ -184,8 +120,7 @@ public final class TransactionJson {
           json.writeStartObject();
           new OperationWriter(json)
               .writeMembers(
-                  operation,
-                  createdNode,
+                  new TransactionReader().readOperation(operation, createdNode),
                   EnumSet.complementOf(EnumSet.of(OperationWriter.Detail.PINNED_TIMESTAMPS)));
           json.writeEndObject();
         });

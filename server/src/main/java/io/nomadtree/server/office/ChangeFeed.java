@@ -1,12 +1,13 @@
 package io.nomadtree.server.office;
 
-import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.core.SerializableString;
+import com.fasterxml.jackson.core.io.SerializedString;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.nomadtree.core.Timestamps;
-import io.nomadtree.protocol.TransactionRecord;
+import io.nomadtree.core.codec.TransactionReader;
 import io.nomadtree.server.api.ApiLimits;
 import io.nomadtree.server.archive.ArchiveGate;
-import io.nomadtree.server.commit.TransactionFinder;
 import io.nomadtree.server.inspection.FeedPoll;
 import io.nomadtree.server.inspection.Notices;
 import io.nomadtree.server.json.Arguments;
@@ -17,7 +18,6 @@ import io.nomadtree.server.shard.Epochs;
 import io.nomadtree.server.shard.TransactionHeads;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +29,7 @@ final class ChangeFeed {
   private static final int DEFAULT_EVENT_COUNT = 100;
   private static final int MAX_EVENT_COUNT = 10_000;
   private static final int MIN_FILTERED_COUNT = 1000;
+  private static final SerializableString CURSOR = new SerializedString("cursor");
 
   private final ClusterAccess cluster;
   private final List<String> subtree;
@@ -36,12 +37,13 @@ final class ChangeFeed {
   private final EventFormatter formatter;
   private final @Nullable String label;
   private final int maxCount;
-  private final ArrayNode events = Json.createObject().arrayNode();
 
   /** A consumer can have read past its stored position, and so have events that a restore lost. */
   private final long lostAfter;
 
   private long position;
+  private JsonNode events = Json.createObject().arrayNode();
+  private int eventCount;
 
   private ChangeFeed(ClusterAccess cluster, Arguments request) {
     this.cluster = cluster;
@@ -70,20 +72,23 @@ final class ChangeFeed {
             feed.label == null ? feed.maxCount : Math.max(feed.maxCount, MIN_FILTERED_COUNT),
             Math.min(request.getCount("waitMillis", 0), ApiLimits.MAX_SILENCE_MILLIS));
     feed.addEvents(ClusterAccess.await(poll.readFirstPage(feed.position)));
-    while (feed.events.isEmpty() && ClusterAccess.await(poll.awaitVerdict(feed.position))) {
+    while (feed.eventCount == 0 && ClusterAccess.await(poll.awaitVerdict(feed.position))) {
       feed.addEvents(ClusterAccess.await(poll.readNextPage(feed.position)));
     }
     boolean wasReaderEmpty = feed.start.isReaderEmpty() || feed.start.timestamp() == 0;
     if (!wasReaderEmpty) {
       ErasedPaths.checkPath(cluster, feed.subtree, feed.start.timestamp());
     }
-    boolean isReaderEmpty = wasReaderEmpty && feed.events.isEmpty() && !feed.subtree.isEmpty();
+    boolean isReaderEmpty = wasReaderEmpty && feed.eventCount == 0 && !feed.subtree.isEmpty();
+    Epochs epochs = cluster.getEpochs();
     ObjectNode reply = Json.createObject();
     if (feed.lostAfter != Epochs.UNLIMITED) {
       reply.put("lostAfter", Timestamps.format(feed.lostAfter));
     }
     reply
-        .put("cursor", feed.formatCursor(feed.position, isReaderEmpty))
+        .put(
+            "cursor",
+            new FeedCursor(epochs.getCurrent(), feed.position, isReaderEmpty).format(epochs))
         .put("hasMore", poll.hasMore(feed.position));
     return reply.set("events", feed.events);
   }
@@ -100,10 +105,11 @@ final class ChangeFeed {
         : FeedCursor.parseStart(request, cluster);
   }
 
-  /** Adds the matching events of {@code page}, and advances the position past them. */
+  /** Takes the matching events of {@code page}, and advances the position past them. */
   private void addEvents(FeedPage page) {
     position = page.getThrough();
     List<StoredTransaction> matches = new ArrayList<>();
+    long encodedBytes = 0;
     for (StoredTransaction stored : page.getTransactionsList()) {
       if (matches.size() == maxCount) {
         position = getTimestamp(stored) - 1;
@@ -112,28 +118,25 @@ final class ChangeFeed {
       if (label == null
           || label.equals(TransactionHeads.parseHead(stored).getMetadata().getLabel())) {
         matches.add(stored);
+        encodedBytes += stored.getSerializedSize();
       }
     }
-    int coveredCount =
+    TransactionReader reader = new TransactionReader();
+    byte[] cursor = FeedCursor.createTemplate(cluster.getEpochs());
+    EventFormatter.Page formatted =
         formatter.formatEvents(
-            matches.stream()
-                .<Supplier<TransactionRecord>>map(
-                    stored -> () -> TransactionFinder.createRecord(stored).build())
-                .toList(),
-            matches.stream().mapToLong(StoredTransaction::getSerializedSize).sum(),
-            (record, event) ->
-                event.put(
-                    "cursor",
-                    formatCursor(record.getVerdict().getTimestamp(), /* isReaderEmpty= */ false)),
-            events);
-    if (coveredCount < matches.size()) {
-      position = getTimestamp(matches.get(coveredCount)) - 1;
+            matches.stream().map(stored -> EventSource.read(stored, reader)).iterator(),
+            encodedBytes,
+            (record, json) -> {
+              FeedCursor.setTimestamp(cursor, record.getVerdict().getTimestamp());
+              json.writeFieldName(CURSOR);
+              json.writeRawUTF8String(cursor, 0, cursor.length);
+            });
+    events = formatted.events();
+    eventCount = formatted.eventCount();
+    if (formatted.coveredCount() < matches.size()) {
+      position = getTimestamp(matches.get(formatted.coveredCount())) - 1;
     }
-  }
-
-  private String formatCursor(long timestamp, boolean isReaderEmpty) {
-    Epochs epochs = cluster.getEpochs();
-    return new FeedCursor(epochs.getCurrent(), timestamp, isReaderEmpty).format(epochs);
   }
 
   private static long getTimestamp(StoredTransaction stored) {

@@ -1,12 +1,8 @@
 package io.nomadtree.server.office;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ArrayNode;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.nomadtree.core.NodeId;
-import io.nomadtree.core.Resolutions;
-import io.nomadtree.core.Timestamps;
-import io.nomadtree.core.TransactionIds;
+import io.nomadtree.core.codec.TransactionReader;
 import io.nomadtree.protocol.CommittedOperation;
 import io.nomadtree.protocol.Operation;
 import io.nomadtree.protocol.Resolve;
@@ -23,12 +19,10 @@ import io.nomadtree.server.office.EffectLister.Effect;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.BiConsumer;
-import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Formats decided transactions as the events of docs/office/back-office.md. Unless {@code subtree}
@@ -41,103 +35,90 @@ record EventFormatter(ClusterAccess cluster, List<String> subtree, boolean expan
 
   private static final int MAX_PAGE_EXPANDED_EFFECTS = 100_000;
 
-  /**
-   * A transaction of the page. A usual one is parsed again to be formatted, which takes less time
-   * than the cache misses of a page of parsed ones.
-   *
-   * @param effects null if the record alone determines them
-   */
-  private record Entry(
-      Supplier<TransactionRecord> loader, long timestamp, @Nullable List<Effect> effects) {}
+  /** {@code events} is a value for {@link Json#write}. It covers the first sources. */
+  record Page(JsonNode events, int eventCount, int coveredCount) {}
+
+  /** {@code effects} is empty for a failure, and if the source has plain operations. */
+  private record Entry(EventSource source, List<Effect> effects) {}
 
   /**
-   * Adds the event of each record that concerns the subtree to {@code events}, until the page is
-   * full. Returns how many records it has covered.
+   * Formats the event of each source that concerns the subtree, until the page is full.
    *
-   * @param encodedBytes the size of {@code records}
-   * @param completer adds the caller's keys to an event
+   * @param sources are read after the heap for {@code encodedBytes}, their size, is reserved
    */
-  int formatEvents(
-      List<Supplier<TransactionRecord>> records,
-      long encodedBytes,
-      BiConsumer<TransactionRecord, ObjectNode> completer,
-      ArrayNode events) {
+  Page formatEvents(
+      Iterator<EventSource> sources, long encodedBytes, EventWriter.Completer completer) {
     cluster.reserveReplyMemory(encodedBytes, 0);
     Set<NodeId> nodes = new HashSet<>();
-    List<Entry> entries = listEntries(records, nodes);
-    NodePositions positions = refineEffects(entries, nodes);
-    EventBuffer buffer = new EventBuffer(cluster, encodedBytes);
+    List<Entry> entries = listEntries(sources, nodes);
+    StableLocations locations = refineEffects(entries, nodes);
+    TransactionReader reader = new TransactionReader();
+    EventBuffer buffer = new EventBuffer(cluster, completer, encodedBytes);
     int count = 0;
     while (count < entries.size() && !buffer.isFull()) {
       Entry entry = entries.get(count++);
-      TransactionRecord record = entry.loader.get();
-      var operations =
-          new EventOperations(
-              record,
-              entry.effects != null ? entry.effects : listPlainEffects(record),
-              positions,
-              subtree);
-      BitSet visibleIndexes = subtree.isEmpty() ? new BitSet() : operations.listVisibleIndexes();
-      if (subtree.isEmpty() || !visibleIndexes.isEmpty() || resolvesVisibleTransaction(record)) {
-        ObjectNode event = formatEvent(operations, visibleIndexes);
-        completer.accept(record, event);
-        events.add(buffer.encodeEvent(event));
+      TransactionRecord record = entry.source.record();
+      var operations = new EventOperations(entry.source, entry.effects, locations, reader);
+      Verdict verdict = record.getVerdict();
+      if (!subtree.isEmpty()) {
+        BitSet visibleIndexes = operations.listVisibleIndexes();
+        if (visibleIndexes.isEmpty() && !resolvesVisibleTransaction(record)) {
+          continue;
+        }
+        verdict = redactVerdict(verdict, visibleIndexes, locations.getPositions());
       }
+      buffer.addEvent(new EventWriter.Event(operations, verdict));
     }
-    return count;
+    return new Page(buffer.finishArray(), buffer.getEventCount(), count);
   }
 
-  /** Returns the first records, until their merges fill the page, and adds their {@code nodes}. */
-  private List<Entry> listEntries(List<Supplier<TransactionRecord>> records, Set<NodeId> nodes) {
+  /** Returns the first sources, until their merges fill the page, and adds their {@code nodes}. */
+  private List<Entry> listEntries(Iterator<EventSource> sources, Set<NodeId> nodes) {
     List<Entry> entries = new ArrayList<>();
     long expandedCount = 0;
-    for (int i = 0; i < records.size() && expandedCount < MAX_PAGE_EXPANDED_EFFECTS; i++) {
-      TransactionRecord record = records.get(i).get();
-      Verdict verdict = record.getVerdict();
-      List<Effect> effects = listPlainEffects(record);
-      boolean isPlain =
-          verdict.getRecomputedIndexesCount() == 0
-              && effects.stream().allMatch(effect -> effect.findRestructuredNode() == null);
-      if (!isPlain
-          && expandsMerges
-          && isCommitted(record)
-          && EffectLister.hasMergeWithChildren(record)) {
-        effects = EffectLister.listExpandedEffects(cluster, record);
-        expandedCount += effects.size();
+    while (sources.hasNext() && expandedCount < MAX_PAGE_EXPANDED_EFFECTS) {
+      EventSource source = sources.next();
+      TransactionRecord record = source.record();
+      List<Effect> effects = List.of();
+      if (source.plainOperations() != null) {
+        OperationLocator.addNodes(record.getTransaction().getId(), source.plainOperations(), nodes);
+      } else if (source.isCommitted()) {
+        boolean isExpanded = expandsMerges && EffectLister.hasMergeWithChildren(record);
+        effects =
+            isExpanded
+                ? EffectLister.listExpandedEffects(cluster, record)
+                : EffectLister.listEffects(record);
+        expandedCount += isExpanded ? effects.size() : 0;
+        effects = EffectLister.applyRecomputedValues(cluster, record.getVerdict(), effects);
       }
-      effects = EffectLister.applyRecomputedValues(cluster, verdict, effects);
       addNodes(record, effects, nodes);
-      entries.add(
-          isPlain
-              ? new Entry(records.get(i), verdict.getTimestamp(), null)
-              : new Entry(() -> record, verdict.getTimestamp(), effects));
+      entries.add(new Entry(source, effects));
     }
     return entries;
   }
 
-  private static List<Effect> listPlainEffects(TransactionRecord record) {
-    return isCommitted(record) ? EffectLister.listEffects(record) : List.of();
-  }
-
   /** Corrects the effects by what the headers of {@code nodes} show, and returns those headers. */
-  private NodePositions refineEffects(List<Entry> entries, Set<NodeId> nodes) {
-    long lastTimestamp = entries.stream().mapToLong(Entry::timestamp).max().orElse(0);
+  private StableLocations refineEffects(List<Entry> entries, Set<NodeId> nodes) {
+    long lastTimestamp =
+        entries.stream().mapToLong(entry -> entry.source.getTimestamp()).max().orElse(0);
     NodePositions positions = cluster.getPaths().loadPositions(nodes, lastTimestamp);
     int nodeCount = nodes.size();
     for (int i = 0; i < entries.size(); i++) {
       Entry entry = entries.get(i);
-      if (entry.effects != null) {
+      if (!entry.effects.isEmpty()) {
+        long timestamp = entry.source.getTimestamp();
         List<Effect> refined =
-            new AncestorEffects(cluster, subtree, positions, entry.timestamp)
+            new AncestorEffects(cluster, subtree, positions, timestamp)
                 .markEffects(
-                    EffectLister.removeRepeatedEndings(entry.effects, entry.timestamp, positions));
+                    EffectLister.removeRepeatedEndings(entry.effects, timestamp, positions));
         refined.stream().map(Effect::affectedTop).filter(Objects::nonNull).forEach(nodes::add);
-        entries.set(i, new Entry(entry.loader, entry.timestamp, refined));
+        entries.set(i, new Entry(entry.source, refined));
       }
     }
-    return nodes.size() > nodeCount
-        ? cluster.getPaths().loadPositions(nodes, lastTimestamp)
-        : positions;
+    if (nodes.size() > nodeCount) {
+      positions = cluster.getPaths().loadPositions(nodes, lastTimestamp);
+    }
+    return new StableLocations(positions, lastTimestamp, subtree);
   }
 
   /** Adds the nodes whose positions the event of {@code record} needs. */
@@ -175,51 +156,18 @@ record EventFormatter(ClusterAccess cluster, List<String> subtree, boolean expan
   private boolean isFailureVisible(TransactionRecord failed) {
     Set<NodeId> nodes = new HashSet<>();
     addNodes(failed, List.of(), nodes);
-    NodePositions positions =
-        cluster.getPaths().loadPositions(nodes, failed.getVerdict().getTimestamp());
-    return !new EventOperations(failed, List.of(), positions, subtree)
+    EventSource source = EventSource.of(failed);
+    StableLocations locations = refineEffects(List.of(new Entry(source, List.of())), nodes);
+    return !new EventOperations(source, List.of(), locations, new TransactionReader())
         .listVisibleIndexes()
         .isEmpty();
   }
 
-  private ObjectNode formatEvent(EventOperations operations, BitSet visibleIndexes) {
-    TransactionRecord record = operations.record();
-    Verdict verdict = record.getVerdict();
-    ObjectNode verdictJson =
-        TransactionJson.formatVerdict(
-            subtree.isEmpty()
-                ? verdict
-                : redactVerdict(verdict, visibleIndexes, operations.positions()));
-    ObjectNode event =
-        Json.createObject()
-            .put("transaction", TransactionIds.format(verdict.getTransaction()))
-            .put(
-                "firstAttempt",
-                TransactionIds.format(Resolutions.getOldestAttempt(record.getTransaction())))
-            .put("status", verdictJson.get("status").textValue())
-            .put("timestamp", Timestamps.format(verdict.getTimestamp()))
-            .put("time", cluster.formatTime(verdict.getTimestamp()))
-            .put(
-                "author",
-                record.getFirstAuthor().isEmpty() ? record.getAuthor() : record.getFirstAuthor())
-            .put("uploader", record.getAuthor());
-    event.set("metadata", TransactionJson.formatMetadata(record.getTransaction().getMetadata()));
-    event.set("verdict", verdictJson);
-    JsonNode array = Json.createLazyValue(operations::writeArray);
-    event.set("effects", isCommitted(record) ? array : event.arrayNode());
-    event.set("operations", isCommitted(record) ? event.arrayNode() : array);
-    ArrayNode resolves = event.putArray("resolves");
-    for (Resolve resolve : isCommitted(record) ? listResolves(record) : List.<Resolve>of()) {
-      resolves
-          .addObject()
-          .put("transaction", TransactionIds.format(resolve.getTransaction()))
-          .put("dismissed", resolve.getDismissed());
-    }
-    return event;
-  }
-
   /** Removes what can name nodes outside the subtree. */
   private Verdict redactVerdict(Verdict verdict, BitSet visibleIndexes, NodePositions positions) {
+    if (verdict.getStatus() == VerdictStatus.COMMITTED && verdict.getRedirectsCount() == 0) {
+      return verdict;
+    }
     Verdict.Builder redacted = verdict.toBuilder().clearRedirects();
     verdict.getRedirectsList().stream()
         .filter(redirect -> visibleIndexes.get(redirect.getOperationIndex()))

@@ -3,11 +3,11 @@ package io.nomadtree.server.office;
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Operations;
+import io.nomadtree.core.codec.DecodedOperation;
+import io.nomadtree.core.codec.TransactionReader;
 import io.nomadtree.protocol.Operation;
+import io.nomadtree.protocol.OperationKind;
 import io.nomadtree.protocol.Transaction;
-import io.nomadtree.protocol.TransactionRecord;
-import io.nomadtree.protocol.VerdictStatus;
-import io.nomadtree.server.inspection.NodePositions;
 import io.nomadtree.server.json.OperationWriter;
 import io.nomadtree.server.json.TransactionJson;
 import io.nomadtree.server.office.EffectLister.Effect;
@@ -20,9 +20,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * The effects of a commit, or else the operations as they were uploaded. Paths can make their text
  * a thousand times as large as the transaction, so it is written without being built.
+ *
+ * @param effects those of a commit that has no {@link EventSource#plainOperations}
  */
 record EventOperations(
-    TransactionRecord record, List<Effect> effects, NodePositions positions, List<String> subtree) {
+    EventSource source, List<Effect> effects, StableLocations locations, TransactionReader reader) {
   BitSet listVisibleIndexes() {
     OperationLocator locator = createLocator();
     BitSet visibleIndexes = new BitSet();
@@ -35,18 +37,17 @@ record EventOperations(
     return visibleIndexes;
   }
 
-  void writeArray(JsonGenerator json) throws IOException {
+  void writeArray(JsonGenerator json, OperationWriter writer) throws IOException {
     OperationLocator locator = createLocator();
-    OperationWriter writer = new OperationWriter(json);
     json.writeStartArray();
     for (int index = 0; index < getCount(); index++) {
       LocatedOperation located = locate(index, locator);
       if (located != null) {
         located.write(json, writer, locator, getRole(index));
-      } else if (subtree.isEmpty()) {
+      } else if (!source.isCommitted() && locations.getSubtree().isEmpty()) {
         // It is malformed.
         json.writeTree(
-            TransactionJson.formatOperation(record.getTransaction(), index)
+            TransactionJson.formatOperation(source.record().getTransaction(), index)
                 .put("operationIndex", index)
                 .putNull("path"));
       }
@@ -54,39 +55,48 @@ record EventOperations(
     json.writeEndArray();
   }
 
-  private boolean isCommitted() {
-    return record.getVerdict().getStatus() == VerdictStatus.COMMITTED;
-  }
-
   private int getCount() {
-    return isCommitted() ? effects.size() : record.getTransaction().getOperationsCount();
+    if (source.plainOperations() != null) {
+      return source.plainOperations().size();
+    }
+    return source.isCommitted()
+        ? effects.size()
+        : source.record().getTransaction().getOperationsCount();
   }
 
   private Role getRole(int index) {
-    if (!isCommitted()) {
+    if (!source.isCommitted()) {
       return Role.UPLOADED;
     }
-    return effects.get(index).isFallback() ? Role.FALLBACK : Role.EFFECT;
+    return !effects.isEmpty() && effects.get(index).isFallback() ? Role.FALLBACK : Role.EFFECT;
   }
 
   private OperationLocator createLocator() {
-    return new OperationLocator(positions, record.getVerdict().getTimestamp() - 1, subtree);
+    return new OperationLocator(locations, source.getTimestamp() - 1);
   }
 
-  /** Returns null if the operation is hidden or malformed. */
+  /** Returns null if the operation is hidden, malformed, or a guard of a commit. */
   private @Nullable LocatedOperation locate(int index, OperationLocator locator) {
-    if (isCommitted()) {
+    if (source.plainOperations() != null) {
+      DecodedOperation operation = source.plainOperations().get(index);
+      return operation.kind() == OperationKind.EXPECT
+          ? null
+          : locator.locateOperation(index, operation);
+    }
+    if (source.isCommitted()) {
       Effect effect = effects.get(index);
+      DecodedOperation operation = reader.readOperation(effect.operation(), effect.createdNode());
       NodeId top = effect.affectedTop();
       return top != null
-          ? locator.locateAncestorOperation(effect.index(), effect.operation(), top)
-          : locator.locateOperation(effect.index(), effect.operation(), effect.createdNode());
+          ? locator.locateAncestorOperation(effect.index(), operation, top)
+          : locator.locateOperation(effect.index(), operation);
     }
-    Transaction transaction = record.getTransaction();
+    Transaction transaction = source.record().getTransaction();
+    if (TransactionJson.findDefect(transaction, index) != null) {
+      return null;
+    }
     Operation operation = transaction.getOperations(index);
-    return TransactionJson.findDefect(transaction, index) != null
-        ? null
-        : locator.locateFailedOperation(
-            index, operation, Operations.findCreatedNode(transaction.getId(), index, operation));
+    NodeId createdNode = Operations.findCreatedNode(transaction.getId(), index, operation);
+    return locator.locateFailedOperation(index, reader.readOperation(operation, createdNode));
   }
 }

@@ -5,7 +5,9 @@ import io.nomadtree.core.Timestamps;
 import io.nomadtree.protocol.EpochOrigin;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.server.json.Arguments;
+import io.nomadtree.server.json.HexWriter;
 import io.nomadtree.server.shard.Epochs;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
@@ -129,6 +131,17 @@ record FeedCursor(int epoch, long timestamp, boolean isReaderEmpty) {
     return positions.stream()
         .map(FeedCursor::formatPosition)
         .collect(Collectors.joining(".", "", isReaderEmpty ? EMPTY_READER_SUFFIX : ""));
+  }
+
+  /** Returns the text of a cursor of the current epoch, in ASCII, for {@link #setTimestamp}. */
+  static byte[] createTemplate(Epochs epochs) {
+    return new FeedCursor(epochs.getCurrent(), 0)
+        .format(epochs)
+        .getBytes(StandardCharsets.US_ASCII);
+  }
+
+  static void setTimestamp(byte[] template, long timestamp) {
+    HexWriter.putLong(timestamp, template, 2 * Integer.BYTES + "-".length());
   }
 
   private String formatPosition() {

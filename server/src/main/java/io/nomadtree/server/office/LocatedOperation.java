@@ -3,8 +3,8 @@ package io.nomadtree.server.office;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.SerializableString;
 import com.fasterxml.jackson.core.io.SerializedString;
-import io.nomadtree.core.NodeId;
-import io.nomadtree.protocol.Operation;
+import io.nomadtree.core.codec.DecodedOperation;
+import io.nomadtree.protocol.OperationKind;
 import io.nomadtree.server.json.OperationWriter;
 import io.nomadtree.server.json.OperationWriter.Detail;
 import java.io.IOException;
@@ -21,8 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 record LocatedOperation(
     int index,
-    Operation operation,
-    @Nullable NodeId createdNode,
+    DecodedOperation operation,
     @Nullable Location location,
     @Nullable Location otherLocation,
     boolean isRestricted) {
@@ -36,18 +35,21 @@ record LocatedOperation(
   private static final SerializableString OPERATION_INDEX = new SerializedString("operationIndex");
   private static final SerializableString PATH = new SerializedString("path");
 
+  static boolean changesPosition(DecodedOperation operation) {
+    return operation.kind() == OperationKind.MOVE || operation.kind() == OperationKind.RENAME;
+  }
+
   void write(JsonGenerator json, OperationWriter writer, OperationLocator paths, Role role)
       throws IOException {
     json.writeStartObject();
-    writer.writeMembers(operation, createdNode, selectDetails(role));
+    writer.writeMembers(operation, selectDetails(role));
     json.writeFieldName(OPERATION_INDEX);
     json.writeNumber(index);
     json.writeFieldName(PATH);
-    json.writeString(paths.formatPath(location));
-    if (operation.hasMove() || operation.hasRename()) {
-      json.writeStringField("previousPath", paths.formatPath(otherLocation));
-    } else if (operation.hasMerge()) {
-      json.writeStringField("intoPath", paths.formatPath(otherLocation));
+    paths.writePath(json, location);
+    if (changesPosition(operation) || operation.kind() == OperationKind.MERGE) {
+      json.writeFieldName(changesPosition(operation) ? "previousPath" : "intoPath");
+      paths.writePath(json, otherLocation);
     }
     if (role == Role.FALLBACK) {
       json.writeBooleanField("fallback", true);

@@ -1,7 +1,12 @@
 package io.nomadtree.server.office;
 
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.server.inspection.NodePath;
+import io.nomadtree.server.json.HexWriter;
+import java.io.IOException;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -10,14 +15,14 @@ final class Location {
   /** A longer text is not kept, because those of a deep chain would take quadratic space. */
   private static final int MAX_KEPT_LENGTH = 512;
 
-  private static final int UNNAMED_LENGTH = 2 * NodeId.BYTE_COUNT + "()".length();
+  private static final int UNNAMED_LENGTH = HexWriter.NODE_DIGIT_COUNT + "()".length();
 
   private final @Nullable Location parent;
   private final NodePath path;
   private final int depth;
   private final long length;
   private final boolean isVisible;
-  private @Nullable String text;
+  private byte @Nullable [] text;
 
   private Location(
       @Nullable Location parent, NodePath path, int depth, long length, boolean isVisible) {
@@ -61,14 +66,40 @@ final class Location {
     return isVisible;
   }
 
-  /** As {@link NodePath#format}. */
-  String format() {
-    if (parent == null || length > MAX_KEPT_LENGTH) {
-      return path.format();
+  /** Writes the text of {@link NodePath#format}. */
+  void write(JsonGenerator json) throws IOException {
+    if (length > MAX_KEPT_LENGTH) {
+      json.writeString(path.format());
+    } else {
+      byte[] escaped = getEscapedText();
+      json.writeRawUTF8String(escaped, 0, escaped.length);
     }
+  }
+
+  private byte[] getEscapedText() {
     if (text == null) {
-      text = (depth == 1 ? "" : parent.format()) + "/" + path.formatName();
+      text = parent == null ? escapeText(path.format()) : appendName(parent);
     }
     return text;
+  }
+
+  private byte[] appendName(Location parentLocation) {
+    byte[] prefix = depth == 1 ? new byte[0] : parentLocation.getEscapedText();
+    byte[] name = path.name().isEmpty() ? null : escapeText(path.name());
+    int start = prefix.length + 1;
+    byte[] result = Arrays.copyOf(prefix, start + (name == null ? UNNAMED_LENGTH : name.length));
+    result[prefix.length] = '/';
+    if (name == null) {
+      result[start] = '(';
+      HexWriter.putNode(path.node(), result, start + 1);
+      result[result.length - 1] = ')';
+    } else {
+      System.arraycopy(name, 0, result, start, name.length);
+    }
+    return result;
+  }
+
+  private static byte[] escapeText(String text) {
+    return JsonStringEncoder.getInstance().quoteAsUTF8(text);
   }
 }

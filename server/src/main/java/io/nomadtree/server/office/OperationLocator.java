@@ -1,12 +1,16 @@
 package io.nomadtree.server.office;
 
+import com.fasterxml.jackson.core.JsonGenerator;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.OperationNodes;
+import io.nomadtree.core.codec.DecodedOperation;
 import io.nomadtree.protocol.Operation;
+import io.nomadtree.protocol.OperationKind;
 import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.server.inspection.NodePath;
 import io.nomadtree.server.inspection.NodePositions;
 import io.nomadtree.server.tree.Header;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -30,6 +34,7 @@ final class OperationLocator {
 
   private record Step(NodeId node, String name) {}
 
+  private final StableLocations stableLocations;
   private final NodePositions positions;
   private final long timestampBefore;
   private final List<String> subtree;
@@ -38,22 +43,46 @@ final class OperationLocator {
   private final Map<NodeId, Position> newPositions = new HashMap<>();
 
   /** A cache, until a position changes. */
-  private Map<NodeId, Location> locations = Map.of();
+  private Map<NodeId, Location> locations = new HashMap<>();
+
+  /** Until then, the operations have only added nodes. */
+  private boolean hasChangedPosition;
 
   private long longPathCharCount;
 
-  /** {@code positions} has the nodes of {@link #addNodes}, up to {@code timestampBefore}. */
-  OperationLocator(NodePositions positions, long timestampBefore, List<String> subtree) {
-    this.positions = positions;
+  /** {@code stableLocations} has the positions of the nodes of {@link #addNodes}. */
+  OperationLocator(StableLocations stableLocations, long timestampBefore) {
+    this.stableLocations = stableLocations;
     this.timestampBefore = timestampBefore;
-    this.subtree = subtree;
-    clearLocations();
+    positions = stableLocations.getPositions();
+    subtree = stableLocations.getSubtree();
   }
 
   /** Adds the nodes whose positions {@code operation} of {@code transaction} needs. */
   static void addNodes(TransactionId transaction, Operation operation, Set<NodeId> nodes) {
     addNode(transaction, OperationNodes.findSubject(operation), nodes);
     addNode(transaction, OperationNodes.findDestination(operation), nodes);
+  }
+
+  /**
+   * As the other overload, for the effects among {@link EventSource#plainOperations}. An ensure
+   * states the position of its node, so the usual insert below it needs no header of that.
+   */
+  static void addNodes(
+      TransactionId transaction, List<DecodedOperation> operations, Set<NodeId> nodes) {
+    NodeId ensured = null;
+    for (DecodedOperation operation : operations) {
+      NodeId node =
+          operation instanceof DecodedOperation.Creation creation
+              ? creation.parent()
+              : getSubject(operation);
+      if (operation.kind() != OperationKind.EXPECT && !node.equals(ensured)) {
+        addNode(transaction, node, nodes);
+      }
+      if (operation instanceof DecodedOperation.Ensuring ensure) {
+        ensured = ensure.node();
+      }
+    }
   }
 
   private static void addNode(TransactionId transaction, @Nullable NodeId node, Set<NodeId> nodes) {
@@ -66,45 +95,45 @@ final class OperationLocator {
    * As {@link #locateOperation}, for a transaction that failed. Its moves and renames never took
    * place, so they must not bring a node into the subtree.
    */
-  @Nullable LocatedOperation locateFailedOperation(
-      int index, Operation operation, @Nullable NodeId createdNode) {
-    if (subtree.isEmpty() || !(operation.hasMove() || operation.hasRename())) {
-      return locateOperation(index, operation, createdNode);
+  @Nullable LocatedOperation locateFailedOperation(int index, DecodedOperation operation) {
+    if (subtree.isEmpty() || !LocatedOperation.changesPosition(operation)) {
+      return locateOperation(index, operation);
     }
     NodeId node = getSubject(operation);
     boolean wasVisible = findVisibleLocation(node) != null;
-    LocatedOperation located = locateOperation(index, operation, createdNode);
+    LocatedOperation located = locateOperation(index, operation);
     newPositions.remove(node);
     clearLocations();
     return wasVisible ? located : null;
   }
 
   /** Returns null if the node is outside the subtree both before and after the operation. */
-  @Nullable LocatedOperation locateOperation(
-      int index, Operation operation, @Nullable NodeId createdNode) {
+  @Nullable LocatedOperation locateOperation(int index, DecodedOperation operation) {
     boolean isRestricted = !subtree.isEmpty();
-    if (operation.hasResolve()) {
-      return isRestricted ? null : new LocatedOperation(index, operation, null, null, null, false);
+    if (operation.kind() == OperationKind.RESOLVE) {
+      return isRestricted ? null : new LocatedOperation(index, operation, null, null, false);
     }
-    NodeId node = createdNode != null ? createdNode : getSubject(operation);
-    boolean changesPosition = operation.hasMove() || operation.hasRename();
-    Location previous = changesPosition ? findVisibleLocation(node) : null;
+    NodeId node = getSubject(operation);
+    Location previous =
+        LocatedOperation.changesPosition(operation) ? findVisibleLocation(node) : null;
     updatePosition(node, operation);
     Location location = findVisibleLocation(node);
     if (isRestricted && location == null && previous == null) {
       return null;
     }
     Location other =
-        operation.hasMerge() ? findVisibleLocation(getDestination(operation)) : previous;
-    return new LocatedOperation(index, operation, createdNode, location, other, isRestricted);
+        operation.kind() == OperationKind.MERGE
+            ? findVisibleLocation(getDestination(operation))
+            : previous;
+    return new LocatedOperation(index, operation, location, other, isRestricted);
   }
 
   /** Returns {@code operation} on an ancestor of {@code top} as a delete or move of {@code top}. */
-  LocatedOperation locateAncestorOperation(int index, Operation operation, NodeId top) {
+  LocatedOperation locateAncestorOperation(int index, DecodedOperation operation, NodeId top) {
     Location previous = findVisibleLocation(top);
     updatePosition(getSubject(operation), operation);
     Operation.Builder equivalent = Operation.newBuilder();
-    if (operation.hasDelete() || operation.hasMerge()) {
+    if (operation.isEnding()) {
       equivalent.getDeleteBuilder().setNode(top.toBytes());
     } else {
       equivalent
@@ -114,56 +143,46 @@ final class OperationLocator {
     }
     return new LocatedOperation(
         index,
-        equivalent.build(),
-        null,
+        new DecodedOperation.Other(equivalent.build()),
         findVisibleLocation(top),
         previous,
         /* isRestricted= */ true);
   }
 
-  private void updatePosition(NodeId node, Operation operation) {
-    if (!operation.hasInsert()
-        && !operation.hasEnsure()
-        && !operation.hasMove()
-        && !operation.hasRename()) {
+  private void updatePosition(NodeId node, DecodedOperation operation) {
+    if (operation instanceof DecodedOperation.FieldAccess) {
       return;
     }
     Position previous = findPosition(node);
-    Position position =
-        switch (operation.getKindCase()) {
-          case INSERT -> new Position(getDestination(operation), operation.getInsert().getName());
-          case ENSURE -> new Position(getDestination(operation), operation.getEnsure().getName());
-          case MOVE ->
-              previous == null ? null : new Position(getDestination(operation), previous.name);
-          case RENAME ->
-              previous == null
-                  ? null
-                  : new Position(previous.parent, operation.getRename().getName());
-          default -> null;
-        };
+    Position position = null;
+    if (operation instanceof DecodedOperation.Creation creation) {
+      position = new Position(creation.parent(), creation.name());
+    } else if (previous != null && operation.kind() == OperationKind.MOVE) {
+      position = new Position(getDestination(operation), previous.name);
+    } else if (previous != null && operation.kind() == OperationKind.RENAME) {
+      position = new Position(previous.parent, getMessage(operation).getRename().getName());
+    }
     if (position != null) {
       newPositions.put(node, position);
-      if (previous != null && !previous.equals(position)) {
+      if (previous != null
+          && !(previous.parent.equals(position.parent) && previous.name.equals(position.name))) {
         clearLocations();
       }
     }
   }
 
   /** Past {@link #MAX_LONG_PATH_CHARS}, a long path is relative to the ID of the node's parent. */
-  @Nullable String formatPath(@Nullable Location location) {
+  void writePath(JsonGenerator json, @Nullable Location location) throws IOException {
     if (location == null) {
-      return null;
+      json.writeNull();
+    } else if (location.getLength() > MAX_PATH_LENGTH
+        && (longPathCharCount += location.getLength()) > MAX_LONG_PATH_CHARS) {
+      NodePath path = location.getPath();
+      json.writeString(
+          "(%s)/%s".formatted(Objects.requireNonNull(path.parent()).node(), path.formatName()));
+    } else {
+      location.write(json);
     }
-    if (location.getLength() > MAX_PATH_LENGTH) {
-      longPathCharCount += location.getLength();
-      if (longPathCharCount > MAX_LONG_PATH_CHARS) {
-        return "(%s)/%s"
-            .formatted(
-                Objects.requireNonNull(location.getPath().parent()).node(),
-                location.getPath().formatName());
-      }
-    }
-    return location.format();
   }
 
   /** Returns null if the path is unknown or outside the subtree. */
@@ -172,7 +191,7 @@ final class OperationLocator {
     NodeId current = node;
     Location location;
     while ((location = locations.get(current)) == null) {
-      location = findEndedLocation(current);
+      location = findUnchangedLocation(current);
       if (location != null) {
         break;
       }
@@ -194,18 +213,27 @@ final class OperationLocator {
     return location.isVisible() ? location : null;
   }
 
-  /** Later moves of its ancestors bring an ended node neither into the subtree nor out of it. */
-  private @Nullable Location findEndedLocation(NodeId node) {
+  /**
+   * Returns the location of {@code node} if that needs no walk to the root. Later moves of its
+   * ancestors bring an ended node neither into the subtree nor out of it.
+   */
+  private @Nullable Location findUnchangedLocation(NodeId node) {
+    if (node.isRoot()) {
+      return stableLocations.findLocation(node, timestampBefore);
+    }
+    if (newPositions.containsKey(node)) {
+      return null;
+    }
+    Location stable =
+        hasChangedPosition ? null : stableLocations.findLocation(node, timestampBefore);
     NodePath path =
-        subtree.isEmpty() || newPositions.containsKey(node)
-            ? null
-            : positions.findPathAtEnd(node, timestampBefore);
-    return path == null ? null : Location.of(path, subtree);
+        stable != null || subtree.isEmpty() ? null : positions.findPathAtEnd(node, timestampBefore);
+    return path == null ? stable : Location.of(path, subtree);
   }
 
   private void clearLocations() {
+    hasChangedPosition = true;
     locations = new HashMap<>();
-    locations.put(NodeId.ROOT, Location.ofRoot(subtree));
   }
 
   private @Nullable Position findPosition(NodeId node) {
@@ -214,11 +242,21 @@ final class OperationLocator {
     return header == null ? position : new Position(header.parent(), header.name());
   }
 
-  private static NodeId getSubject(Operation operation) {
-    return Objects.requireNonNull(OperationNodes.findSubject(operation));
+  /** Returns the node that {@code operation} yields or acts on. */
+  private static NodeId getSubject(DecodedOperation operation) {
+    return switch (operation) {
+      case DecodedOperation.Creation creation -> creation.node();
+      case DecodedOperation.FieldAccess access -> access.node();
+      case DecodedOperation.Other other ->
+          Objects.requireNonNull(OperationNodes.findSubject(other.operation()));
+    };
   }
 
-  private static NodeId getDestination(Operation operation) {
-    return Objects.requireNonNull(OperationNodes.findDestination(operation));
+  private static NodeId getDestination(DecodedOperation moveOrMerge) {
+    return Objects.requireNonNull(OperationNodes.findDestination(getMessage(moveOrMerge)));
+  }
+
+  private static Operation getMessage(DecodedOperation other) {
+    return ((DecodedOperation.Other) other).operation();
   }
 }

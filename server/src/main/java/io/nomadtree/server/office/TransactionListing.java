@@ -1,6 +1,5 @@
 package io.nomadtree.server.office;
 
-import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.nomadtree.core.AppliedOperation;
 import io.nomadtree.core.NodeId;
@@ -8,6 +7,7 @@ import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.core.OperationNodes;
 import io.nomadtree.core.Resolutions;
 import io.nomadtree.core.TransactionIds;
+import io.nomadtree.core.codec.TransactionReader;
 import io.nomadtree.protocol.CommittedOperation;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.FindTransactionsRequest;
@@ -19,7 +19,6 @@ import io.nomadtree.protocol.Verdict;
 import io.nomadtree.protocol.VerdictStatus;
 import io.nomadtree.server.auth.Principal;
 import io.nomadtree.server.commit.FailureReasons;
-import io.nomadtree.server.inspection.NodePositions;
 import io.nomadtree.server.json.Arguments;
 import io.nomadtree.server.json.Json;
 import io.nomadtree.server.json.OperationWriter;
@@ -36,7 +35,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
@@ -125,17 +123,19 @@ final class TransactionListing {
             loaded);
     Map<CommittedOperation, ObjectNode> conflicts = formatConflicts(cluster, loaded);
     ObjectNode reply = Json.createObject();
-    ArrayNode transactions = reply.putArray("transactions");
-    int coveredCount =
+    EventFormatter.Page events =
         new EventFormatter(cluster, List.of(), /* expandsMerges= */ false)
             .formatEvents(
-                records.stream().<Supplier<TransactionRecord>>map(record -> () -> record).toList(),
+                records.stream().map(EventSource::of).iterator(),
                 page.getSerializedSize(),
-                (record, event) -> {
-                  event.set("conflictOperation", conflicts.get(record.getVerdict().getConflict()));
-                  event.set("resolution", TransactionJson.formatResolution(record));
-                },
-                transactions);
+                (record, json) -> {
+                  json.writeFieldName("conflictOperation");
+                  json.writeTree(conflicts.get(record.getVerdict().getConflict()));
+                  json.writeFieldName("resolution");
+                  json.writeTree(TransactionJson.formatResolution(record));
+                });
+    reply.set("transactions", events.events());
+    int coveredCount = events.coveredCount();
     long lastTimestamp =
         page.getHasMore() || coveredCount < page.getRecordsCount()
             ? page.getRecords(coveredCount - 1).getVerdict().getTimestamp()
@@ -194,28 +194,31 @@ final class TransactionListing {
       nodes.addAll(OperationNodes.listRequiredNodes(conflict.operation));
       timestamp = Math.max(timestamp, conflict.committed.getCommitTimestamp());
     }
-    NodePositions positions = cluster.getPaths().loadPositions(nodes, timestamp);
+    var locations =
+        new StableLocations(
+            cluster.getPaths().loadPositions(nodes, timestamp), timestamp, List.of());
     Map<CommittedOperation, ObjectNode> formatted = new HashMap<>();
     for (Conflict conflict : conflicts) {
       CommittedOperation committed = conflict.committed;
-      ObjectNode json = formatConflict(conflict, positions, committed.getCommitTimestamp() - 1);
+      ObjectNode json = formatConflict(conflict, locations, committed.getCommitTimestamp() - 1);
       // Its own transaction can have created the node or an ancestor.
       formatted.put(
           committed,
           json.hasNonNull("path")
               ? json
-              : formatConflict(conflict, positions, committed.getCommitTimestamp()));
+              : formatConflict(conflict, locations, committed.getCommitTimestamp()));
     }
     return formatted;
   }
 
   private static ObjectNode formatConflict(
-      Conflict conflict, NodePositions positions, long timestamp) {
-    OperationLocator locator = new OperationLocator(positions, timestamp, List.of());
+      Conflict conflict, StableLocations locations, long timestamp) {
+    OperationLocator locator = new OperationLocator(locations, timestamp);
     LocatedOperation located =
         Objects.requireNonNull(
             locator.locateOperation(
-                conflict.committed.getOperationIndex(), conflict.operation, conflict.createdNode));
+                conflict.committed.getOperationIndex(),
+                new TransactionReader().readOperation(conflict.operation, conflict.createdNode)));
     return Json.buildObject(
         json ->
             located.write(

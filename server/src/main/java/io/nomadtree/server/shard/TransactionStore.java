@@ -68,11 +68,6 @@ public final class TransactionStore {
     return Messages.parse(StoredChunk.parser(), Zstd.decompress(value));
   }
 
-  StoredChunk reserveAndDecodeChunk(byte[] value) {
-    chunkReserver.accept(Zstd.getFrameContentSize(value));
-    return decodeChunk(value);
-  }
-
   /** Returns a copy that does not keep the chunk of {@code stored} in memory. */
   public static StoredTransaction copyTransaction(StoredTransaction stored) {
     return Messages.parse(StoredTransaction.parser(), stored.toByteArray());
@@ -180,7 +175,7 @@ public final class TransactionStore {
       if (value == null) {
         return List.of();
       }
-      cachedChunk = reserveAndDecodeChunk(value);
+      cachedChunk = Messages.parse(StoredChunk.parser(), Chunks.decompress(value, chunkReserver));
       cachedTimestamp = location.getChunkTimestamp();
     }
     return location.hasIndex()

@@ -11,11 +11,12 @@ import io.nomadtree.server.storage.KeyBuilder;
 import io.nomadtree.server.storage.KeyValueStore;
 import io.nomadtree.server.storage.RangeCursor;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
+import java.util.Deque;
 import java.util.List;
-import java.util.PriorityQueue;
-import java.util.Queue;
+import java.util.Objects;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -31,8 +32,25 @@ public final class VerdictCursor implements AutoCloseable {
   /** The largest difference between two timestamps of a restored chunk. */
   static final long MAX_RESTORED_SPAN = 64L << Timestamps.SHARD_BITS;
 
-  private final Queue<StoredTransaction> pending =
-      new PriorityQueue<>(Comparator.comparingLong(VerdictCursor::getTimestamp));
+  /** Exactly one of {@code encoded} and {@code parsed} is set. */
+  private record Item(
+      long timestamp, @Nullable EncodedTransaction encoded, @Nullable StoredTransaction parsed)
+      implements Comparable<Item> {
+    StoredTransaction parse() {
+      return parsed != null ? parsed : Objects.requireNonNull(encoded).parse();
+    }
+
+    @Override
+    public int compareTo(Item other) {
+      return Long.compare(timestamp, other.timestamp);
+    }
+  }
+
+  /** By timestamp. */
+  private final Deque<Item> pending = new ArrayDeque<>();
+
+  private final ChunkCache chunks;
+  private final LongConsumer chunkReserver;
   private final TransactionStore transactions;
   private final byte[] prefix;
   private final boolean holdsChunks;
@@ -52,11 +70,24 @@ public final class VerdictCursor implements AutoCloseable {
   /** {@code chunkReserver} gets the size of each chunk before that is decompressed. */
   public VerdictCursor(
       KeyValueStore store, byte[] prefix, long afterTimestamp, LongConsumer chunkReserver) {
+    this(store, prefix, afterTimestamp, chunkReserver, Epochs.load(store), ChunkCache.DISABLED);
+  }
+
+  /** As the other overloads, with the {@code epochs} of {@code store}. */
+  public VerdictCursor(
+      KeyValueStore store,
+      byte[] prefix,
+      long afterTimestamp,
+      LongConsumer chunkReserver,
+      Epochs epochs,
+      ChunkCache chunks) {
+    this.chunks = chunks;
+    this.chunkReserver = chunkReserver;
     this.prefix = prefix;
     this.afterTimestamp = afterTimestamp;
     transactions = new TransactionStore(store, chunkReserver);
     holdsChunks = Arrays.equals(prefix, ShardKeys.TransactionIndex.ALL.getPrefix(""));
-    List<EpochOrigin> origins = Epochs.load(store).getState().getOriginsList();
+    List<EpochOrigin> origins = epochs.getState().getOriginsList();
     restoredThrough = origins.isEmpty() ? 0 : origins.getLast().getTimestamp();
     completeThrough =
         origins.stream()
@@ -69,11 +100,31 @@ public final class VerdictCursor implements AutoCloseable {
 
   /** Returns null after the last transaction. */
   public @Nullable StoredTransaction readNext() {
-    for (; cursor.isWithin(prefix) && canEntryComeFirst(); cursor.next()) {
-      loadEntry().stream()
-          .filter(
-              stored -> getTimestamp(stored) > afterTimestamp && !isReplaced(stored.getVerdict()))
-          .forEach(pending::add);
+    Item next = pollItem();
+    return next == null ? null : next.parse();
+  }
+
+  /** As {@link #readNext}, without parsing it. The index must be that of all transactions. */
+  public @Nullable EncodedTransaction readNextEncoded() {
+    Item next = pollItem();
+    return next == null ? null : Objects.requireNonNull(next.encoded);
+  }
+
+  private @Nullable Item pollItem() {
+    // Only a restored chunk can overlap the pending ones.
+    while ((pending.isEmpty() || pending.element().timestamp <= restoredThrough)
+        && cursor.isWithin(prefix)
+        && canEntryComeFirst()) {
+      List<Item> items = loadEntry();
+      items.removeIf(
+          item ->
+              item.timestamp <= afterTimestamp
+                  || (item.timestamp > completeThrough && isReplaced(item.parse().getVerdict())));
+      items.addAll(pending);
+      items.sort(null);
+      pending.clear();
+      pending.addAll(items);
+      cursor.next();
     }
     return pending.poll();
   }
@@ -85,16 +136,18 @@ public final class VerdictCursor implements AutoCloseable {
 
   /** Returns whether the cursor's entry, or a later one, can precede all pending verdicts. */
   private boolean canEntryComeFirst() {
-    long entryTimestamp = ByteBuffer.wrap(cursor.getKey()).getLong(prefix.length);
     return pending.isEmpty()
-        || (entryTimestamp <= restoredThrough
-            && entryTimestamp - MAX_RESTORED_SPAN < getTimestamp(pending.element()));
+        || (getEntryTimestamp() <= restoredThrough
+            && getEntryTimestamp() - MAX_RESTORED_SPAN < pending.element().timestamp);
+  }
+
+  private long getEntryTimestamp() {
+    return ByteBuffer.wrap(cursor.getKey()).getLong(prefix.length);
   }
 
   private boolean isReplaced(Verdict verdict) {
     boolean isCommitted = verdict.getStatus() == VerdictStatus.COMMITTED;
-    if (verdict.getTimestamp() <= completeThrough
-        || !(isCommitted || verdict.getError().getCode() == ErrorCode.PARTLY_LOST)) {
+    if (!(isCommitted || verdict.getError().getCode() == ErrorCode.PARTLY_LOST)) {
       return false;
     }
     TransactionLocation location = transactions.loadLocation(verdict.getTransaction());
@@ -102,10 +155,20 @@ public final class VerdictCursor implements AutoCloseable {
         && location.getFailureTimestamp() != (isCommitted ? 0 : verdict.getTimestamp());
   }
 
-  private List<StoredTransaction> loadEntry() {
-    return holdsChunks
-        ? transactions.reserveAndDecodeChunk(cursor.getValue()).getTransactionsList()
-        : transactions.loadTransactions(cursor.parseValue(TransactionLocation.parser()));
+  private List<Item> loadEntry() {
+    List<Item> items = new ArrayList<>();
+    if (holdsChunks) {
+      for (EncodedTransaction encoded :
+          chunks.splitChunk(getEntryTimestamp(), cursor.getValue(), chunkReserver)) {
+        items.add(new Item(encoded.timestamp(), encoded, null));
+      }
+    } else {
+      for (StoredTransaction stored :
+          transactions.loadTransactions(cursor.parseValue(TransactionLocation.parser()))) {
+        items.add(new Item(getTimestamp(stored), null, stored));
+      }
+    }
+    return items;
   }
 
   static long getTimestamp(StoredTransaction stored) {

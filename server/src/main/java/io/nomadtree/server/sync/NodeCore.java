@@ -51,6 +51,7 @@ import io.nomadtree.server.rpc.ShardRouter;
 import io.nomadtree.server.rules.SourceCache;
 import io.nomadtree.server.runtime.Environment;
 import io.nomadtree.server.runtime.MemoryBudget;
+import io.nomadtree.server.shard.ChunkCache;
 import io.nomadtree.server.sync.NodeService.FrameSink;
 import io.nomadtree.server.time.ClockExchange;
 import io.nomadtree.server.time.ClusterTime;
@@ -120,6 +121,7 @@ public final class NodeCore implements NodeService {
             this::findHomeAddress);
     StepCache steps = new StepCache(downloadCacheBytes / 2, pages);
     SourceCache sources = new SourceCache(router);
+    ChunkCache feedChunks = new ChunkCache(settings.cacheBytes() / 128);
     NodePurger purger =
         new NodePurger(
             nodeId,
@@ -130,6 +132,7 @@ public final class NodeCore implements NodeService {
             () -> {
               steps.clear();
               sources.clear();
+              feedChunks.clear();
             });
     ShardLeader.Shared shared =
         new ShardLeader.Shared(
@@ -149,6 +152,7 @@ public final class NodeCore implements NodeService {
                 settings.cacheBytes() - downloadCacheBytes,
                 settings.evaluationBytes() / 2,
                 this::countReplicas),
+            feedChunks,
             settings.retention(),
             settings.isRestoreTarget(),
             new ErasureService.Node(router, services.clock(), purger, this::listDataNodeIds),

@@ -43,6 +43,7 @@ import io.nomadtree.server.rpc.ShardRouter;
 import io.nomadtree.server.rules.SourceCache;
 import io.nomadtree.server.runtime.MemoryAccount;
 import io.nomadtree.server.runtime.MemoryBudget;
+import io.nomadtree.server.shard.ChunkCache;
 import io.nomadtree.server.shard.Leadership;
 import io.nomadtree.server.shard.LeaseService;
 import io.nomadtree.server.shard.Participant;
@@ -79,6 +80,7 @@ final class ShardLeader {
       StepCache stepCache,
       ValueCache values,
       TreeCaches treeCaches,
+      ChunkCache feedChunks,
       RetentionPolicy retention,
       boolean isRestoreTarget,
       ErasureService.Node erasure,
@@ -151,6 +153,7 @@ final class ShardLeader {
             retryLinks,
             shared.notices,
             shared.sources.getPages(),
+            shared.feedChunks,
             backups::awaitsRestore);
     retries = new RetryService(leadership, router, shared.clock);
     indexes = new IndexService(leadership, gate, router, backups::awaitsRestore);
