@@ -26,6 +26,13 @@ linters, during which most cores idle. Beside other work at a load near 280 it t
   The taps now start at the present, and are sent when their times have passed. The first suspect, the new blobs in IndexedDB, was wrong.
 - `ArchiveSimulationTest` requires each rare event 10 times, and its 25 seeds gave 9 interrupted restores after an unrelated change. It now runs 40 seeds, which give 17.
 
+## The back office in the simulation
+
+Its requests block on virtual threads, and a rewrite as futures would have doubled their code. The simulation gives those threads its own scheduler instead, through a constructor that the JDK does not export.
+Two seeds at a time deadlocked on the log's lock, because one simulation then woke a thread of the other, so they run in turn.
+
+The first 60 seeds found a wrong answer. Of two overlapping retries from the inbox, the second listed the first one's node as a conflict, and no resolution. It had read the resolution before its snapshot, and now reads it afterwards. A revert had the same fault, and answered `unchanged`.
+
 ## Modules
 
 - `LocalCluster` is in the module `admin`, and keeps its package, because docs/cli.md names it to users. For the same reason `NodeId` and the SDK's other public types stay in `io.nomadtree.core`.

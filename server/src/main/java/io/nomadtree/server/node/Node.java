@@ -22,6 +22,7 @@ import io.nomadtree.server.network.TlsFiles;
 import io.nomadtree.server.objectstore.ObjectStore;
 import io.nomadtree.server.office.AttachmentRoutes;
 import io.nomadtree.server.office.BackOffice;
+import io.nomadtree.server.office.OfficeRuntime;
 import io.nomadtree.server.recovery.SalvageService;
 import io.nomadtree.server.relay.RelayTransport;
 import io.nomadtree.server.replication.RaftReplication;
@@ -219,6 +220,7 @@ final class Node implements AutoCloseable {
                         .flatMap(List::stream)
                         .toList(),
                     new BackOffice(
+                            OfficeRuntime.SYSTEM,
                             service,
                             service.getReadServices(),
                             service.getNotices(),

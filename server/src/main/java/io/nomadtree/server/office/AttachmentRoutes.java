@@ -37,7 +37,6 @@ import java.security.MessageDigest;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
@@ -50,7 +49,6 @@ import org.jspecify.annotations.Nullable;
  * takes no thread from syncs. Thread-safe.
  */
 public final class AttachmentRoutes {
-  private static final Executor VIRTUAL_THREADS = Thread::startVirtualThread;
 
   /** The requests that use the store at a time. Each holds a few copies of one part. */
   private static final int MAX_ACTIVE_COUNT = 16;
@@ -215,7 +213,7 @@ public final class AttachmentRoutes {
         (principal, request) ->
             CompletableFuture.supplyAsync(
                 () -> runAdmitted(() -> handler.apply(createAccess(principal), request)),
-                VIRTUAL_THREADS));
+                OfficeRuntime.SYSTEM.executor()));
   }
 
   private <T> T runAdmitted(Supplier<T> request) {
@@ -238,7 +236,7 @@ public final class AttachmentRoutes {
 
   private ClusterAccess createAccess(Principal principal) {
     return new ClusterAccess(
-        service, reads, VIRTUAL_THREADS, principal, _ -> {}, MissingShards.FORBIDDEN);
+        service, reads, OfficeRuntime.SYSTEM, principal, _ -> {}, MissingShards.FORBIDDEN);
   }
 
   private Services getServices() {

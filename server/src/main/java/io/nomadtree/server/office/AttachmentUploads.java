@@ -84,7 +84,7 @@ final class AttachmentUploads {
     if (!isErased(cluster, name, nodes, name.timestamp())) {
       await(store.objects().putObject(objectName, content));
       if (isErased(cluster, name, nodes, name.timestamp())) {
-        await(store.deleteUpload(name, cluster.executor()));
+        await(store.deleteUpload(name, cluster.runtime().executor()));
       }
     }
   }
@@ -128,14 +128,14 @@ final class AttachmentUploads {
                     completions.remove(name);
                   }
                 },
-                upload.cluster.executor()));
+                upload.cluster.runtime().executor()));
   }
 
   /** Call it after a write, which can have followed the erasure's own deletion. */
   private boolean deleteIfErased(Upload upload) {
     boolean isErased = isErased(upload);
     if (isErased) {
-      await(store.deleteUpload(upload.name, upload.cluster.executor()));
+      await(store.deleteUpload(upload.name, upload.cluster.runtime().executor()));
     }
     return isErased;
   }

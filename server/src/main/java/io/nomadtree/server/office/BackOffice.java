@@ -9,19 +9,17 @@ import io.nomadtree.server.json.Arguments;
 import io.nomadtree.server.rpc.MissingShards;
 import io.nomadtree.server.sync.NodeService;
 import java.util.List;
-import java.util.concurrent.Executor;
 
 /**
  * The plain JSON endpoints of docs/office/back-office.md. Each request blocks on its own virtual
  * thread, so it takes no thread from syncs. Thread-safe.
  */
 public final class BackOffice {
-  private static final Executor VIRTUAL_THREADS = Thread::startVirtualThread;
-
   private interface Handler {
     ObjectNode handle(ClusterAccess cluster, Arguments request);
   }
 
+  private final OfficeRuntime runtime;
   private final NodeService service;
   private final ReadServices reads;
   private final Notices notices;
@@ -29,7 +27,12 @@ public final class BackOffice {
   private final IdempotencyKeys idempotencyKeys = new IdempotencyKeys();
 
   public BackOffice(
-      NodeService service, ReadServices reads, Notices notices, ArchiveGate archiveGate) {
+      OfficeRuntime runtime,
+      NodeService service,
+      ReadServices reads,
+      Notices notices,
+      ArchiveGate archiveGate) {
+    this.runtime = runtime;
     this.service = service;
     this.reads = reads;
     this.notices = notices;
@@ -104,12 +107,7 @@ public final class BackOffice {
         (principal, request, memoryReserver) ->
             handler.handle(
                 new ClusterAccess(
-                    service,
-                    reads,
-                    VIRTUAL_THREADS,
-                    principal,
-                    memoryReserver,
-                    MissingShards.FORBIDDEN),
+                    service, reads, runtime, principal, memoryReserver, MissingShards.FORBIDDEN),
                 request));
   }
 }

@@ -88,7 +88,7 @@ final class BulkActions {
   }
 
   private ObjectNode resolveEntries(Arguments request) {
-    long startNanos = System.nanoTime();
+    long startNanos = cluster.runtime().nanoClock().getAsLong();
     FindTransactionsRequest.Builder find = TransactionListing.parseFilter(request);
     if (action != Action.RETRY
         && (find.getReason() + find.getAuthor() + find.getBusinessKey()).isEmpty()) {
@@ -111,7 +111,7 @@ final class BulkActions {
     for (TransactionRecord entry : page.getRecordsList()) {
       results.add(resolveEntry(entry));
       lastTimestamp = entry.getVerdict().getTimestamp();
-      if (System.nanoTime() - startNanos > MAX_PAGE_NANOS) {
+      if (cluster.runtime().nanoClock().getAsLong() - startNanos > MAX_PAGE_NANOS) {
         break;
       }
     }
@@ -174,11 +174,11 @@ final class BulkActions {
     return addOutcome(result, verdict, "committed");
   }
 
-  private static List<RetryConflict> queueRetry(
+  private List<RetryConflict> queueRetry(
       RetryQueue queue, TransactionRecord attempt, Set<Integer> skippedIndexes) {
     Amendments amendments = new Amendments(attempt.getTransaction());
     skippedIndexes.forEach(index -> amendments.replaceOperation(index, _ -> {}));
-    Replayer replayer = new Replayer(Map.of(), RetryQueue.RANDOM);
+    Replayer replayer = new Replayer(Map.of(), cluster.runtime().random());
     return queue.addRetry(
         attempt.getTransaction(), draft -> replayer.replayAmended(attempt, amendments, draft));
   }

@@ -24,9 +24,9 @@ import java.util.Collection;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
@@ -36,7 +36,6 @@ import org.jspecify.annotations.Nullable;
  * Blocking access to the cluster for one back-office request, which runs on a virtual thread.
  * Failures are {@link NomadtreeException}s. Thread-safe.
  *
- * @param executor runs the continuations of long reads, off the pools of the sync path
  * @param memoryReserver see {@link io.nomadtree.server.api.JsonEndpoint.Handler}
  * @param missingShards applies to paths, to transactions that are read by ID, and to {@link
  *     InspectionCalls#foldAll}
@@ -44,7 +43,7 @@ import org.jspecify.annotations.Nullable;
 record ClusterAccess(
     NodeService service,
     ReadServices reads,
-    Executor executor,
+    OfficeRuntime runtime,
     Principal principal,
     LongConsumer memoryReserver,
     MissingShards missingShards) {
@@ -68,8 +67,15 @@ record ClusterAccess(
     return new OfficeUploads(this);
   }
 
+  /** Returns the key that the request has, or else a random one. */
+  String getIdempotencyKey(Arguments request) {
+    return request.getText(
+        "idempotencyKey",
+        new UUID(runtime.random().nextLong(), runtime.random().nextLong()).toString());
+  }
+
   ClusterAccess withPrincipal(Principal other) {
-    return new ClusterAccess(service, reads, executor, other, memoryReserver, missingShards);
+    return new ClusterAccess(service, reads, runtime, other, memoryReserver, missingShards);
   }
 
   /**
@@ -79,7 +85,7 @@ record ClusterAccess(
     return new ClusterAccess(
         service,
         reads,
-        executor,
+        runtime,
         principal,
         memoryReserver,
         new MissingShards(request.getFlag("partial")));
@@ -103,11 +109,12 @@ record ClusterAccess(
                   new ClusterAccess(
                       service,
                       attempt.getServices(),
-                      executor,
+                      runtime,
                       principal,
                       memoryReserver,
                       missingShards);
-              return CompletableFuture.supplyAsync(() -> read.apply(observed, attempt), executor);
+              return CompletableFuture.supplyAsync(
+                  () -> read.apply(observed, attempt), runtime.executor());
             }));
   }
 

@@ -20,13 +20,11 @@ import io.nomadtree.server.proto.LaggingStores;
 import io.nomadtree.server.proto.StoredErasure;
 import io.nomadtree.server.rpc.Futures;
 import io.nomadtree.server.rules.RuleParser;
-import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.UUID;
 
 /** The requests of docs/office/erasure.md. */
 final class ErasureRequests {
@@ -42,7 +40,7 @@ final class ErasureRequests {
   /** Returns once late work is redacted and the archive lists the erasure, or after a timeout. */
   static ObjectNode erase(ClusterAccess cluster, Arguments request, IdempotencyKeys keys) {
     cluster.checkAdministrator();
-    String key = request.getText("idempotencyKey", UUID.randomUUID().toString());
+    String key = cluster.getIdempotencyKey(request);
     StoredErasure.Builder erasure =
         StoredErasure.newBuilder()
             .setId(keys.deriveId(cluster, "erasure\n" + key).getNonce())
@@ -60,7 +58,8 @@ final class ErasureRequests {
 
     NodeId node = resolveTarget(cluster, request.getText("node"), erasure.getFieldsCount() == 0);
     Remover remover =
-        new Remover(createCalls(cluster), cluster.reads().clock(), new SecureRandom()::nextLong);
+        new Remover(
+            createCalls(cluster), cluster.reads().clock(), cluster.runtime().random()::nextLong);
     ErasureDocument document =
         ClusterAccess.await(
             remover.removeValues(

@@ -11,7 +11,6 @@ import io.nomadtree.server.proto.InspectionResponse;
 import io.nomadtree.server.proto.StoredTransaction;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
-import java.security.SecureRandom;
 import javax.crypto.Mac;
 import org.jspecify.annotations.Nullable;
 
@@ -53,7 +52,7 @@ final class IdempotencyKeys {
     Secret known = secret;
     if (known == null) {
       byte[] proposed = new byte[SECRET_BYTES];
-      new SecureRandom().nextBytes(proposed);
+      cluster.runtime().random().nextBytes(proposed);
       InspectionResponse response =
           cluster
               .getCalls()

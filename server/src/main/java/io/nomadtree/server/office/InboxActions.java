@@ -59,13 +59,15 @@ final class InboxActions {
     reply
         .putArray("verdicts")
         .addAll(verdicts.stream().map(TransactionJson::formatVerdict).toList());
-    if (firstAttempt.hasResolution()) {
-      waitForOwnResolution(firstAttempt.getResolution().getResolvedBy());
-    }
+    // Another request can have resolved the work meanwhile, and the listed conflicts be with that.
     TransactionRecord current =
-        verdicts.isEmpty()
-            ? firstAttempt
-            : TransactionListing.loadFailure(cluster, firstAttempt.getTransaction().getId());
+        TransactionListing.loadFailure(cluster, firstAttempt.getTransaction().getId());
+    if (verdicts.isEmpty() && current.hasResolution()) {
+      waitForOwnResolution(current.getResolution().getResolvedBy());
+      if (reply.has("conflicts")) {
+        reply.putArray("conflicts");
+      }
+    }
     return reply.set("resolution", TransactionJson.formatResolution(current));
   }
 

@@ -212,7 +212,7 @@ final class InboxRetry {
   }
 
   private List<RetryConflict> queueAttempt(TransactionRecord record, Amendments amendments) {
-    Replayer replayer = new Replayer(redirects, RetryQueue.RANDOM);
+    Replayer replayer = new Replayer(redirects, cluster.runtime().random());
     dependentReplayer = replayer;
     return queue.addRetry(
         attempt.getTransaction(), draft -> replayer.replayAmended(record, amendments, draft));

@@ -49,7 +49,7 @@ record InspectionCalls(ClusterAccess access) {
                             placementKey, wrapRequest(request), BudgetedCalls.USUAL_RESPONSE_BYTES)
                         .thenApplyAsync(
                             response -> reader.apply(response.getInspection()),
-                            access.executor())));
+                            access.runtime().executor())));
   }
 
   /**

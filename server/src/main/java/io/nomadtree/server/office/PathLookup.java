@@ -95,6 +95,10 @@ record PathLookup(ClusterAccess access) {
   NodePositions loadPositions(Collection<NodeId> nodes, long timestamp) {
     return await(
         NodePositions.load(
-            access.reads().router(), access.missingShards(), nodes, timestamp, access.executor()));
+            access.reads().router(),
+            access.missingShards(),
+            nodes,
+            timestamp,
+            access.runtime().executor()));
   }
 }

@@ -16,15 +16,12 @@ import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.TransactionRecord;
 import io.nomadtree.protocol.Verdict;
 import io.nomadtree.server.json.TransactionJson;
-import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 
 /** The retries or dismissals of one request, each made on those before it. Not thread-safe. */
 final class RetryQueue {
-  static final SecureRandom RANDOM = new SecureRandom();
-
   private static final int MAX_UPLOAD_ATTEMPTS = 5;
   private static final long RESEND_DELAY_MILLIS = 500;
 
@@ -141,7 +138,10 @@ final class RetryQueue {
 
   private ServerDraft createDraft() {
     return new ServerDraft(
-        cluster, TransactionIds.create(homeKey, RANDOM.nextLong() | 1), tree, forwarding);
+        cluster,
+        TransactionIds.create(homeKey, cluster.runtime().random().nextLong() | 1),
+        tree,
+        forwarding);
   }
 
   /** An invalid original can have metadata past the limit, which its resolution must not repeat. */

@@ -54,7 +54,7 @@ record RevertIds(ClusterAccess cluster, IdempotencyKeys keys) implements CopyFin
                 .gather(Gatherers.mapConcurrent(MAX_CONCURRENT_READ_COUNT, this::readCopies))
                 .flatMap(List::stream)
                 .toList(),
-        cluster.executor());
+        cluster.runtime().executor());
   }
 
   private List<Copy> readCopies(TransactionId revert) {

@@ -99,7 +99,7 @@ final class Reverts {
   }
 
   private ObjectNode revertPeriod(Arguments request) {
-    long startNanos = System.nanoTime();
+    long startNanos = cluster.runtime().nanoClock().getAsLong();
     if (request.getText("author", "").isEmpty() || !request.hasValue("from")) {
       throw Arguments.createMalformed("a revert needs \"transaction\", or \"author\" and \"from\"");
     }
@@ -136,7 +136,7 @@ final class Reverts {
   private boolean isPageFull(long startNanos) {
     return operationCount >= MAX_PAGE_OPERATION_COUNT
         || byteCount >= MAX_PAGE_BYTES
-        || System.nanoTime() - startNanos > MAX_PAGE_NANOS;
+        || cluster.runtime().nanoClock().getAsLong() - startNanos > MAX_PAGE_NANOS;
   }
 
   private ObjectNode revertCommit(TransactionRecord record) {
@@ -167,6 +167,8 @@ final class Reverts {
           .put("outcome", "unchanged")
           .put("message", "a revert is reverted only by its ID");
     }
+    // Read before the lookup, so that the plan does not meet another request's revert.
+    long timestamp = cluster.getLatestTimestamp();
     if (cluster.findTransaction(id) != null) {
       return result.put("outcome", "alreadyReverted").put("revert", TransactionIds.format(id));
     }
@@ -183,9 +185,7 @@ final class Reverts {
         draftAdditions.clear();
       }
       DraftTree tree =
-          dryRunTree != null
-              ? dryRunTree
-              : new DraftTree(new SnapshotTree(cluster, cluster.getLatestTimestamp()));
+          dryRunTree != null ? dryRunTree : new DraftTree(new SnapshotTree(cluster, timestamp));
       ServerDraft draft = new ServerDraft(cluster, id, tree);
       RevertReport report = new RevertReport();
       Map<NodeId, NodeId> copiesByOriginal =
@@ -216,7 +216,8 @@ final class Reverts {
             .put("outcome", "reverted")
             .put("revert", isDryRun ? null : TransactionIds.format(id));
       }
-      if (verdict.getError().getCode() == ErrorCode.ID_REUSED) {
+      timestamp = cluster.getLatestTimestamp();
+      if (cluster.findTransaction(id) != null) {
         // Another request has come first.
         return attemptRevert(record, id, new RevertReport().addLists(result));
       }

@@ -44,7 +44,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.UUID;
 
 /** The requests that set and read the rules of docs/concepts/rules.md. */
 final class RuleRequests {
@@ -75,7 +74,7 @@ final class RuleRequests {
     }
     RuleSet parsed = RuleParser.parseRules(request.getList("rules"));
     String document = Json.format(content);
-    String key = request.getText("idempotencyKey", UUID.randomUUID().toString());
+    String key = cluster.getIdempotencyKey(request);
     TransactionId id = keys.deriveId(cluster, "rules\n" + key);
     if (cluster.findTransaction(id) == null) {
       uploadDocument(cluster, id, document);

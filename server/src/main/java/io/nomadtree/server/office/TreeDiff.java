@@ -83,7 +83,7 @@ final class TreeDiff {
             TreePaths.format(subtree),
             from,
             to,
-            cluster.executor(),
+            cluster.runtime().executor(),
             this::addCandidate));
     ObjectNode reply =
         Json.createObject().put("from", Timestamps.format(from)).put("to", Timestamps.format(to));

@@ -51,7 +51,7 @@ final class WaitingVerdicts {
     // An evaluation ends at a failed guard, so the next one leaves that operation out.
     boolean hasOmitted = true;
     for (int count = 0; hasOmitted && count < MAX_EVALUATION_COUNT; count++) {
-      envelope.setId(TransactionIds.create(homeKey, RetryQueue.RANDOM.nextLong() | 1));
+      envelope.setId(TransactionIds.create(homeKey, uploader.runtime().random().nextLong() | 1));
       UnchangedRetry retry = UnchangedRetry.create(original, omittedIndexes, envelope.clone());
       Verdict verdict =
           uploader.getUploads().uploadTrial(retry.transaction(), /* storesCommit= */ false);

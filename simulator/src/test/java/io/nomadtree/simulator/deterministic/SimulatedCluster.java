@@ -66,6 +66,7 @@ final class SimulatedCluster {
   private final TrafficRecorder traffic = new TrafficRecorder();
   private final Map<Integer, Program> programsByNodeId = new TreeMap<>();
   private final byte[] clusterKey = new byte[32];
+  private final Map<Integer, SimulatedOffice> officesByNodeId = new TreeMap<>();
   private boolean isFounded;
   private BiPredicate<Integer, ReplicaMessage> raftFilter = (_, _) -> true;
 
@@ -146,6 +147,7 @@ final class SimulatedCluster {
             clusterKey.clone(),
             settings.withArchive(archive.apply(process)));
     coverage.addPageCache(core.getReadServices().pages());
+    officesByNodeId.remove(nodeId);
     programsByNodeId.put(nodeId, new Program(process, core, replication));
   }
 
@@ -343,6 +345,13 @@ final class SimulatedCluster {
   NodeCore findNode(String url) {
     Program program = programsByNodeId.get(getUrls().indexOf(url) + 1);
     return program != null && program.process.isAlive() ? program.core : null;
+  }
+
+  /** Returns the back office of the node's latest process, which can have ended. */
+  SimulatedOffice getOffice(int nodeId) {
+    Program program = programsByNodeId.get(nodeId);
+    return officesByNodeId.computeIfAbsent(
+        nodeId, _ -> new SimulatedOffice(program.process, program.core));
   }
 
   /** Returns the status of every replica on a running node. */
