@@ -26,6 +26,12 @@ final class Batcher {
   private static final int MAX_BATCH_OPERATIONS = 2000;
   private static final int MAX_OPEN_BATCHES = 32;
 
+  /**
+   * A batch of this size under one parent's {@link Placement#NEAR} range ends where the input
+   * leaves that range. It then needs one shard, which stores its values once.
+   */
+  private static final int MIN_LOCAL_BATCH_BYTES = 16 << 10;
+
   /** A weight is a size in bytes, to which each operation adds its share of a batch. */
   static final int OPERATION_WEIGHT = MAX_BATCH_BYTES / MAX_BATCH_OPERATIONS;
 
@@ -61,7 +67,8 @@ final class Batcher {
    * call.
    */
   Batch selectBatch(List<ScheduledNode> dependencies) {
-    if (lastBatch != null && lastBatch.isFull()) {
+    long homeShardKey = dependencies.getFirst().id().placementKey();
+    if (lastBatch != null && (lastBatch.isFull() || lastBatch.endsBefore(homeShardKey))) {
       lastBatch.close();
     }
     int wave = 0;
@@ -75,7 +82,6 @@ final class Batcher {
       if (openBatchesByWave.size() == MAX_OPEN_BATCHES) {
         openBatchesByWave.firstEntry().getValue().close();
       }
-      long homeShardKey = dependencies.getFirst().id().placementKey();
       if (batchCount == 0) {
         seed = target.selectSeed(wave, homeShardKey);
       }
@@ -83,6 +89,7 @@ final class Batcher {
       openBatchesByWave.put(wave, batch);
       waveCount = Math.max(waveCount, wave + 1);
     }
+    batch.isLocal &= batch.isNear(homeShardKey);
     lastBatch = batch;
     return batch;
   }
@@ -119,6 +126,9 @@ final class Batcher {
     private final String location = report.getLocation();
     private final Transaction.Builder transaction = Transaction.newBuilder();
     private long byteCount;
+
+    /** Whether the first dependency of each of its operations is near its home key. */
+    private boolean isLocal = true;
 
     /** The key of its last new partition. The parent of many partitions is on only one shard. */
     private @Nullable Long lastPlacementKey;
@@ -163,6 +173,15 @@ final class Batcher {
     void addOperation(Operation operation) {
       transaction.addOperations(operation);
       byteCount += operation.getSerializedSize();
+    }
+
+    private boolean isNear(long placementKey) {
+      return Placement.NEAR.createKey(placementKey, 0)
+          == Placement.NEAR.createKey(transaction.getId().getHomeKey(), 0);
+    }
+
+    private boolean endsBefore(long placementKey) {
+      return isLocal && byteCount >= MIN_LOCAL_BATCH_BYTES && !isNear(placementKey);
     }
 
     private boolean isFull() {

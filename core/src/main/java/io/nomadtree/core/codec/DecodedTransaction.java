@@ -24,12 +24,14 @@ import java.util.SortedMap;
  * @param operations a malformed one has a valid kind, and nothing else that can be relied on
  * @param defects by operation index, what {@link TransactionFormat} objects to. A defect of the
  *     whole transaction has the index {@link #ENVELOPE_INDEX}, and so comes first.
+ * @param isCanonical whether {@code serialized} is what a protobuf library writes
  */
 public record DecodedTransaction(
     Transaction envelope,
     ByteString serialized,
     List<DecodedOperation> operations,
-    SortedMap<Integer, FormatDefect> defects) {
+    SortedMap<Integer, FormatDefect> defects,
+    boolean isCanonical) {
   public static final int ENVELOPE_INDEX = -1;
 
   /** Returns the nodes that the well-formed operations name or pin. */
@@ -71,7 +73,7 @@ public record DecodedTransaction(
       copies.add(removeValues(operation, defects.containsKey(copies.size())));
     }
     return new DecodedTransaction(
-        copyMessage(envelope, Transaction.parser()), ByteString.EMPTY, copies, defects);
+        copyMessage(envelope, Transaction.parser()), ByteString.EMPTY, copies, defects, false);
   }
 
   private static DecodedOperation removeValues(DecodedOperation operation, boolean isMalformed) {

@@ -74,7 +74,8 @@ public final class TransactionReader {
         defects.put(index, FormatDefect.ofUnknownField("operation"));
       }
     }
-    return new DecodedTransaction(decoded.envelope(), serialized, decoded.operations(), defects);
+    return new DecodedTransaction(
+        decoded.envelope(), serialized, decoded.operations(), defects, false);
   }
 
   private static Transaction parseTransaction(Parser<Transaction> parser, ByteString serialized) {
@@ -187,7 +188,7 @@ public final class TransactionReader {
         defect = TransactionFormat.checkRetry(input.parseMessage(Transaction.parser(), start));
       }
       addDefect(DecodedTransaction.ENVELOPE_INDEX, defect);
-      return new DecodedTransaction(envelope, serialized, operations, defects);
+      return new DecodedTransaction(envelope, serialized, operations, defects, true);
     }
 
     private void addDefect(int index, @Nullable FormatDefect defect) {

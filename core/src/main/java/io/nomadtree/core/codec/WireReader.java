@@ -84,6 +84,11 @@ public final class WireReader {
     return start;
   }
 
+  /** Returns the index at which the next field begins. */
+  public int getPosition() {
+    return position;
+  }
+
   /** Returns the size of that content. */
   public int getLength() {
     return position - start;

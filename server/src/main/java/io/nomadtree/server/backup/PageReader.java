@@ -18,6 +18,7 @@ import io.nomadtree.server.proto.StoredChunk;
 import io.nomadtree.server.proto.StoredTransaction;
 import io.nomadtree.server.proto.TransactionLocation;
 import io.nomadtree.server.rpc.KeyRange;
+import io.nomadtree.server.shard.ChunkCodec;
 import io.nomadtree.server.shard.Epochs;
 import io.nomadtree.server.shard.ShardKeys;
 import io.nomadtree.server.shard.TransactionStore;
@@ -186,7 +187,7 @@ public final class PageReader {
 
   /** The timestamp can lie between two verdicts of a chunk. */
   private void copyChunk(byte[] value) {
-    StoredChunk chunk = TransactionStore.decodeChunk(value);
+    StoredChunk chunk = ChunkCodec.decodeStored(store, value);
     visitedBytes += chunk.getSerializedSize();
     Verdict first = chunk.getTransactions(0).getVerdict();
     long homeKey = first.getTransaction().getHomeKey();

@@ -1,6 +1,7 @@
 package io.nomadtree.server.commit;
 
 import com.google.protobuf.ByteString;
+import io.nomadtree.core.codec.DecodedTransaction;
 import io.nomadtree.protocol.Resolution;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.TransactionId;
@@ -19,10 +20,12 @@ import io.nomadtree.server.proto.StoredTransaction;
 import io.nomadtree.server.proto.TransactionLocation;
 import io.nomadtree.server.proto.UploadRequest;
 import io.nomadtree.server.rpc.ShardMap;
+import io.nomadtree.server.shard.ChunkCodec;
 import io.nomadtree.server.shard.ShardKeys;
 import io.nomadtree.server.shard.ShardState;
 import io.nomadtree.server.shard.TransactionIndexer;
 import io.nomadtree.server.shard.WaitingIndex;
+import io.nomadtree.server.tree.EncodedWrite;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -144,8 +147,18 @@ final class DecisionEncoder {
       chunk.addTransactions(stored);
     }
     StoredChunk decided = chunk.build();
-    TransactionIndexer.addDecided(homeWrites, decided, transactions);
+    TransactionIndexer.addDecided(homeWrites, shareFields(decided, outcomes), transactions);
     WaitingIndex.addEntries(homeWrites, decided);
+  }
+
+  private StoredChunk shareFields(StoredChunk chunk, List<Evaluator.Outcome> outcomes) {
+    DecodedTransaction first = outcomes.getFirst().queued().transaction();
+    return outcomes.size() == 1
+            && first.isCanonical()
+            && first.serialized().size() >= context.state().getTree().getMinSharingBytes()
+        ? ChunkCodec.shareFields(
+            chunk, homeWrites.getPartitionWritesList().stream().map(EncodedWrite::new).toList())
+        : chunk;
   }
 
   /**

@@ -15,6 +15,7 @@ import io.nomadtree.server.redaction.RecordRedactor;
 import io.nomadtree.server.redaction.Redaction;
 import io.nomadtree.server.rpc.Futures;
 import io.nomadtree.server.rpc.KeyRange;
+import io.nomadtree.server.shard.ChunkCodec;
 import io.nomadtree.server.shard.Leadership;
 import io.nomadtree.server.shard.ShardKeys;
 import io.nomadtree.server.shard.ShardState;
@@ -30,9 +31,9 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs a shard's {@link SweepJob}: it rewrites the erased partitions, and then the stored
- * transactions. Another leader, and each half of a split, starts the job again. Confined to the
- * shard's scheduler, except for the scan.
+ * Runs a shard's {@link SweepJob}: it rewrites the stored transactions, and then the erased
+ * partitions, whose fields those can share. Another leader, and each half of a split, starts the
+ * job again. Confined to the shard's scheduler, except for the scan.
  */
 final class Sweeper {
   private static final int MAX_PARTITIONS_PER_ENTRY = 32;
@@ -97,6 +98,7 @@ final class Sweeper {
             .gate()
             .admitAll(job.getId())
             .thenComposeAsync(_ -> shard.coordinator().awaitQueuedUploads(), leadership);
+    steps = steps.thenComposeAsync(_ -> rewriteAllChunks(redactor), leadership);
     if (!job.getIsCheck()) {
       for (int i = 0; i < erasures.size(); i++) {
         StoredErasure erasure = erasures.get(i);
@@ -108,31 +110,30 @@ final class Sweeper {
                 .thenComposeAsync(_ -> shard.derivedEraser().apply(redaction), leadership);
       }
     }
+    return steps.thenApply(
+        _ -> {
+          if (!job.getIsCheck()) {
+            cacheCleaner.run();
+          }
+          return redactor.listResults();
+        });
+  }
+
+  private CompletableFuture<Void> rewriteAllChunks(ChunkRedactor redactor) {
     ByteString[] nextKey = {
       ByteString.copyFrom(ShardKeys.TransactionIndex.ALL.getKey("", job.getAfter() + 1))
     };
-    return steps
-        .thenCompose(
-            _ ->
-                Futures.repeat(
-                    leadership,
-                    () ->
-                        shard
-                            .pruner()
-                            .runChunkUpdate(() -> rewriteChunks(redactor, nextKey[0]))
-                            .thenApply(
-                                step -> {
-                                  nextKey[0] =
-                                      Objects.requireNonNullElse(step.nextKey, ByteString.EMPTY);
-                                  return step.nextKey != null;
-                                })))
-        .thenApply(
-            _ -> {
-              if (!job.getIsCheck()) {
-                cacheCleaner.run();
-              }
-              return redactor.listResults();
-            });
+    return Futures.repeat(
+        leadership,
+        () ->
+            shard
+                .pruner()
+                .runChunkUpdate(() -> rewriteChunks(redactor, nextKey[0]))
+                .thenApply(
+                    step -> {
+                      nextKey[0] = Objects.requireNonNullElse(step.nextKey, ByteString.EMPTY);
+                      return step.nextKey != null;
+                    }));
   }
 
   private CompletableFuture<Void> rewritePartitions(StoredErasure erasure) {
@@ -196,7 +197,8 @@ final class Sweeper {
         if (byteCount >= MAX_CHUNK_BYTES_PER_STEP) {
           return new Step(writes, ByteString.copyFrom(cursor.getKey()));
         }
-        StoredChunk chunk = TransactionStore.decodeChunk(cursor.getValue());
+        StoredChunk chunk =
+            ChunkCodec.decodeStored(leadership.getState().getStore(), cursor.getValue());
         byteCount += chunk.getSerializedSize();
         if (range.contains(TransactionStore.getHomeKey(chunk))) {
           redactor.redactChunk(chunk, writes);

@@ -19,6 +19,7 @@ import io.nomadtree.server.replication.RaftReplication;
 import io.nomadtree.server.replication.ReplicaView;
 import io.nomadtree.server.rpc.Futures;
 import io.nomadtree.server.rpc.KeyRange;
+import io.nomadtree.server.shard.ChunkCodec;
 import io.nomadtree.server.shard.Completeness;
 import io.nomadtree.server.shard.Epochs;
 import io.nomadtree.server.shard.ShardKeys;
@@ -152,7 +153,7 @@ public record SalvageService(
       for (cursor.seek(ShardKeys.TransactionIndex.ALL.getKey("", afterTimestamp + 1));
           cursor.isWithin(CHUNK_PREFIX);
           cursor.next()) {
-        StoredChunk chunk = TransactionStore.decodeChunk(cursor.getValue());
+        StoredChunk chunk = ChunkCodec.decodeStored(store, cursor.getValue());
         if (range.contains(TransactionStore.getHomeKey(chunk))) {
           page.addChunks(chunk);
         }
@@ -173,7 +174,9 @@ public record SalvageService(
       ShardWrites writes = Messages.parse(ShardEntry.parser(), entry).getDecision().getHomeWrites();
       for (int index = 0; index < writes.getPutKeysCount(); index++) {
         if (writes.getPutKeys(index).startsWith(chunkPrefix)) {
-          chunks.add(TransactionStore.decodeChunk(writes.getPutValues(index).toByteArray()));
+          chunks.add(
+              ChunkCodec.decodeDecided(
+                  writes.getPutValues(index), writes.getPartitionWritesList()));
         }
       }
     }

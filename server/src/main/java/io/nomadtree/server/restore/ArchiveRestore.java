@@ -14,8 +14,8 @@ import io.nomadtree.server.proto.ArchiveSeal;
 import io.nomadtree.server.proto.EpochState;
 import io.nomadtree.server.proto.ErasureDocument;
 import io.nomadtree.server.proto.StoredChunk;
+import io.nomadtree.server.shard.ChunkCodec;
 import io.nomadtree.server.shard.Epochs;
-import io.nomadtree.server.shard.TransactionStore;
 import io.nomadtree.server.storage.Messages;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -139,9 +139,12 @@ public final class ArchiveRestore {
     blocks.removeIf(block -> block.highestTimestamp() <= log.cut());
     return LogMerger.mergeBlocks(reader, blocks)
         .filter(entry -> entry.getTimestamp() > log.cut())
-        .map(entry -> entry.getDecision().getCompressedChunk())
-        .filter(chunk -> !chunk.isEmpty())
-        .map(chunk -> TransactionStore.decodeChunk(chunk.toByteArray()))
+        .map(entry -> entry.getDecision())
+        .filter(decision -> !decision.getCompressedChunk().isEmpty())
+        .map(
+            decision ->
+                ChunkCodec.decodeDecided(
+                    decision.getCompressedChunk(), decision.getPartitionWritesList()))
         .iterator();
   }
 

@@ -17,8 +17,8 @@ import io.nomadtree.server.proto.StoredConsumer;
 import io.nomadtree.server.proto.StoredRules;
 import io.nomadtree.server.proto.StoredTransaction;
 import io.nomadtree.server.proto.TokenEndingList;
+import io.nomadtree.server.shard.ChunkCodec;
 import io.nomadtree.server.shard.ShardKeys;
-import io.nomadtree.server.shard.TransactionStore;
 import io.nomadtree.server.storage.KeySpace;
 import io.nomadtree.server.tree.EncodedWrite;
 import java.util.ArrayList;
@@ -81,7 +81,7 @@ final class LogReplayer {
     StoredChunk.Builder chunk = StoredChunk.newBuilder();
     Set<TransactionId> ids = new HashSet<>();
     for (StoredTransaction stored :
-        TransactionStore.decodeChunk(decision.getCompressedChunk().toByteArray())
+        ChunkCodec.decodeDecided(decision.getCompressedChunk(), decision.getPartitionWritesList())
             .getTransactionsList()) {
       if (isReplayed(stored.getVerdict().getTimestamp(), cut)) {
         chunk.addTransactions(stored);

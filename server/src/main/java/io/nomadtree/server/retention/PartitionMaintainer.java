@@ -43,6 +43,7 @@ public final class PartitionMaintainer {
   private CompletableFuture<?> lastJob = CompletableFuture.completedFuture(null);
   private boolean isCompacting;
   private boolean isPollScheduled;
+  private volatile long horizon;
 
   public PartitionMaintainer(Leadership leadership, ReadGate gate) {
     this.leadership = leadership;
@@ -55,6 +56,15 @@ public final class PartitionMaintainer {
 
   public void close() {
     dirtyPartitions.setListener(null);
+  }
+
+  /** Returns the timestamp up to which records may be pruned. */
+  long getHorizon() {
+    return horizon;
+  }
+
+  void setHorizon(long horizon) {
+    this.horizon = horizon;
   }
 
   /** Call it after the horizon has advanced. */
@@ -97,7 +107,7 @@ public final class PartitionMaintainer {
 
   /** The pruner reads stored heads, so those must have the expired records. */
   private long getDueTimestamp() {
-    return Math.max(getCurrentTimestamp() - DIRTY_LIFETIME, state.getCounters().getHorizon());
+    return Math.max(getCurrentTimestamp() - DIRTY_LIFETIME, horizon);
   }
 
   private void compactDirtyPartitions() {
@@ -158,7 +168,7 @@ public final class PartitionMaintainer {
             .createCompactor(
                 range::contains,
                 key -> Math.min(clock, admission.getLowestPendingTimestamp(key) - 1),
-                state.getCounters().getHorizon(),
+                horizon,
                 memory);
     T result = job.apply(compactor);
     ShardWrites writes = compactor.finish();

@@ -7,6 +7,7 @@ import io.nomadtree.server.proto.ShardWrites;
 import io.nomadtree.server.proto.StoredChunk;
 import io.nomadtree.server.proto.StoredTransaction;
 import io.nomadtree.server.rpc.Futures;
+import io.nomadtree.server.shard.ChunkCodec;
 import io.nomadtree.server.shard.Leadership;
 import io.nomadtree.server.shard.ShardKeys;
 import io.nomadtree.server.shard.ShardState;
@@ -29,13 +30,14 @@ public final class Pruner {
   private final Leadership leadership;
   private final ShardState state;
   private final TreePruner treePruner;
-  private long prunedHorizon;
+  private final PartitionMaintainer maintainer;
   private boolean isRunning;
   private CompletableFuture<?> lastChunkUpdate = CompletableFuture.completedFuture(null);
 
   public Pruner(Leadership leadership, PartitionMaintainer maintainer) {
     this.leadership = leadership;
     state = leadership.getState();
+    this.maintainer = maintainer;
     treePruner = new TreePruner(leadership, maintainer);
   }
 
@@ -49,7 +51,7 @@ public final class Pruner {
   private void startPass() {
     treePruner.startIfDue();
     long horizon = state.getCounters().getHorizon();
-    if (!isRunning && horizon > prunedHorizon) {
+    if (!isRunning && horizon > maintainer.getHorizon()) {
       isRunning = true;
       continuePass(horizon);
     }
@@ -70,8 +72,10 @@ public final class Pruner {
           if (hasMore) {
             continuePass(horizon);
           } else {
-            prunedHorizon = horizon;
+            // An unpruned chunk can share fields with the records, so those follow.
+            maintainer.setHorizon(horizon);
             isRunning = false;
+            startPass();
           }
         },
         _ -> isRunning = false);
@@ -105,7 +109,7 @@ public final class Pruner {
               && cursor.isWithin(prefix)
               && Arrays.compareUnsigned(cursor.getKey(), lastKey) <= 0;
           cursor.next()) {
-        StoredChunk chunk = TransactionStore.decodeChunk(cursor.getValue());
+        StoredChunk chunk = ChunkCodec.decodeStored(state.getStore(), cursor.getValue());
         StoredChunk.Builder pruned = StoredChunk.newBuilder();
         for (StoredTransaction stored : chunk.getTransactionsList()) {
           boolean isCommitted = stored.getVerdict().getStatus() == VerdictStatus.COMMITTED;

@@ -46,17 +46,17 @@ final class TreePruner {
     maintainer.startIfDue();
     if (!isRunning && getLag() > getRetainedSpan() / PASSES_PER_RETAINED_SPAN) {
       isRunning = true;
-      passHorizon = state.getCounters().getHorizon();
+      passHorizon = maintainer.getHorizon();
       continuePass(leadership.getRange().firstKey());
     }
   }
 
   private long getLag() {
-    return state.getCounters().getHorizon() - passHorizon;
+    return maintainer.getHorizon() - passHorizon;
   }
 
   private long getRetainedSpan() {
-    return Math.max(0, state.getCounters().getClock() - state.getCounters().getHorizon());
+    return Math.max(0, state.getCounters().getClock() - maintainer.getHorizon());
   }
 
   private void continuePass(long placementKey) {

@@ -1,7 +1,7 @@
 package io.nomadtree.server.shard;
 
-import io.nomadtree.core.codec.Chunks;
 import io.nomadtree.server.runtime.LruCache;
+import io.nomadtree.server.storage.KeyValueStore;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongConsumer;
@@ -33,12 +33,12 @@ public final class ChunkCache {
 
   /** {@code chunkReserver} gets the chunk's size before that is decompressed. */
   List<EncodedTransaction> splitChunk(
-      long timestamp, byte[] storedValue, LongConsumer chunkReserver) {
+      KeyValueStore store, long timestamp, byte[] storedValue, LongConsumer chunkReserver) {
     Entry cached = entriesByTimestamp.get(timestamp);
     if (cached != null && Arrays.equals(cached.storedValue, storedValue)) {
       return cached.transactions;
     }
-    byte[] chunk = Chunks.decompress(storedValue, chunkReserver);
+    byte[] chunk = ChunkCodec.decompressStored(store, storedValue, chunkReserver);
     List<EncodedTransaction> transactions = EncodedTransaction.splitChunk(chunk);
     if (chunk.length <= MAX_CHUNK_BYTES) {
       entriesByTimestamp.put(

@@ -1,13 +1,11 @@
 package io.nomadtree.server.shard;
 
-import com.github.luben.zstd.Zstd;
 import com.google.protobuf.ByteString;
 import io.nomadtree.core.AppliedOperation;
 import io.nomadtree.core.Hashes;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Operations;
 import io.nomadtree.core.Resolutions;
-import io.nomadtree.core.codec.Chunks;
 import io.nomadtree.protocol.CommittedOperation;
 import io.nomadtree.protocol.Resolution;
 import io.nomadtree.protocol.Transaction;
@@ -61,11 +59,7 @@ public final class TransactionStore {
     ShardState.addPut(
         writes,
         ShardKeys.TransactionIndex.ALL.getKey("", getTimestamp(chunk)),
-        Chunks.compress(chunk.toByteArray()));
-  }
-
-  public static StoredChunk decodeChunk(byte[] value) {
-    return Messages.parse(StoredChunk.parser(), Zstd.decompress(value));
+        ChunkCodec.encode(chunk));
   }
 
   /** Returns a copy that does not keep the chunk of {@code stored} in memory. */
@@ -175,7 +169,7 @@ public final class TransactionStore {
       if (value == null) {
         return List.of();
       }
-      cachedChunk = Messages.parse(StoredChunk.parser(), Chunks.decompress(value, chunkReserver));
+      cachedChunk = ChunkCodec.decodeStored(store, value, chunkReserver);
       cachedTimestamp = location.getChunkTimestamp();
     }
     return location.hasIndex()

@@ -49,6 +49,7 @@ public final class VerdictCursor implements AutoCloseable {
   /** By timestamp. */
   private final Deque<Item> pending = new ArrayDeque<>();
 
+  private final KeyValueStore store;
   private final ChunkCache chunks;
   private final LongConsumer chunkReserver;
   private final TransactionStore transactions;
@@ -81,6 +82,7 @@ public final class VerdictCursor implements AutoCloseable {
       LongConsumer chunkReserver,
       Epochs epochs,
       ChunkCache chunks) {
+    this.store = store;
     this.chunks = chunks;
     this.chunkReserver = chunkReserver;
     this.prefix = prefix;
@@ -159,7 +161,7 @@ public final class VerdictCursor implements AutoCloseable {
     List<Item> items = new ArrayList<>();
     if (holdsChunks) {
       for (EncodedTransaction encoded :
-          chunks.splitChunk(getEntryTimestamp(), cursor.getValue(), chunkReserver)) {
+          chunks.splitChunk(store, getEntryTimestamp(), cursor.getValue(), chunkReserver)) {
         items.add(new Item(encoded.timestamp(), encoded, null));
       }
     } else {

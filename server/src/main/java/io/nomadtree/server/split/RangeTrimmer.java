@@ -5,9 +5,12 @@ import io.nomadtree.server.proto.DeletedRange;
 import io.nomadtree.server.proto.ShardEntry;
 import io.nomadtree.server.proto.ShardWrites;
 import io.nomadtree.server.proto.SplitRecord;
+import io.nomadtree.server.proto.StoredChunk;
 import io.nomadtree.server.proto.TransactionLocation;
+import io.nomadtree.server.retention.Pruner;
 import io.nomadtree.server.rpc.Futures;
 import io.nomadtree.server.rpc.KeyRange;
+import io.nomadtree.server.shard.ChunkCodec;
 import io.nomadtree.server.shard.Leadership;
 import io.nomadtree.server.shard.ShardKeys;
 import io.nomadtree.server.shard.ShardState;
@@ -20,29 +23,44 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Deletes, through the log, the records that a split has given to the other shard. Those whose keys
- * begin with a placement key go by range. Device records, chunks and index entries are found by a
- * scan, in small entries. Confined to the shard's scheduler, except for the scan.
+ * Deletes, through the log, the records that a split has given to the other shard. Device records,
+ * chunks and index entries are found by a scan, in small entries. Those whose keys begin with a
+ * placement key then go by range, once no chunk shares fields with them. Confined to the shard's
+ * scheduler, except for the scan.
  */
 final class RangeTrimmer {
   private static final int MAX_KEYS_PER_STEP = 1000;
+  private static final int MAX_PUT_BYTES_PER_STEP = 1 << 20;
   private static final long RETRY_DELAY_MILLIS = 1000;
 
   /** The foreign keys of one step, and where the next begins; null after the last one. */
   private record Step(ShardWrites.Builder writes, @Nullable ByteString nextKey) {}
 
-  /** The keys with {@code prefix}, and the test whether the cursor's record is foreign. */
-  private record Pass(ByteString prefix, Predicate<RangeCursor> isForeign) {}
+  /** The keys with {@code prefix}, and what adds the writes for the cursor's record. */
+  private record Pass(ByteString prefix, BiConsumer<RangeCursor, ShardWrites.Builder> trimmer) {
+    static Pass ofForeignKeys(byte[] prefix, Predicate<RangeCursor> isForeign) {
+      return new Pass(
+          ByteString.copyFrom(prefix),
+          (cursor, writes) -> {
+            if (isForeign.test(cursor)) {
+              ShardState.addDelete(writes, cursor.getKey());
+            }
+          });
+    }
+  }
 
   private final Leadership leadership;
+  private final Pruner pruner;
   private final KeyValueStore store;
   private boolean isRunning;
 
-  RangeTrimmer(Leadership leadership) {
+  RangeTrimmer(Leadership leadership, Pruner pruner) {
+    this.pruner = pruner;
     this.leadership = leadership;
     store = leadership.getState().getStore();
   }
@@ -58,7 +76,7 @@ final class RangeTrimmer {
     }
     isRunning = true;
     KeyRange range = ShardRanges.getRange(leadership.getShardId(), split);
-    append(createRangeDeletions(range), () -> runPasses(split, listPasses(range)));
+    runPasses(split, listPasses(range));
   }
 
   private static ShardWrites.Builder createRangeDeletions(KeyRange range) {
@@ -89,23 +107,33 @@ final class RangeTrimmer {
   private List<Pass> listPasses(KeyRange range) {
     List<Pass> passes = new ArrayList<>();
     passes.add(
-        new Pass(
-            ByteString.copyFrom(ShardKeys.getDevicePrefix()),
+        Pass.ofForeignKeys(
+            ShardKeys.getDevicePrefix(),
             cursor -> !range.contains(ShardKeys.getHomeKeyOfDevice(cursor.getKey()))));
     byte[] chunkPrefix = ShardKeys.TransactionIndex.ALL.getPrefix("");
     passes.add(
         new Pass(
             ByteString.copyFrom(chunkPrefix),
-            cursor ->
-                !range.contains(
-                    TransactionStore.getHomeKey(TransactionStore.decodeChunk(cursor.getValue())))));
+            (cursor, writes) -> trimChunk(range, cursor, writes)));
     passes.add(
-        new Pass(
-            ByteString.copyFrom(ShardKeys.getIndexesPrefix()),
+        Pass.ofForeignKeys(
+            ShardKeys.getIndexesPrefix(),
             cursor ->
                 !cursor.isWithin(chunkPrefix)
                     && lacksChunk(cursor.parseValue(TransactionLocation.parser()))));
     return passes;
+  }
+
+  private void trimChunk(KeyRange range, RangeCursor cursor, ShardWrites.Builder writes) {
+    byte[] value = cursor.getValue();
+    StoredChunk chunk = ChunkCodec.decodeWithoutSharedFields(value);
+    if (!range.contains(TransactionStore.getHomeKey(chunk))) {
+      ShardState.addDelete(writes, cursor.getKey());
+    } else if (!chunk.getSharedRecordsList().stream()
+        .allMatch(record -> range.contains(record.getPlacementKey()))) {
+      ShardState.addPut(
+          writes, cursor.getKey(), ChunkCodec.restrictSharing(store, value, range::contains));
+    }
   }
 
   private boolean lacksChunk(TransactionLocation location) {
@@ -115,9 +143,10 @@ final class RangeTrimmer {
 
   private void runPasses(SplitRecord split, List<Pass> passes) {
     if (passes.isEmpty()) {
-      ShardWrites.Builder writes = ShardWrites.newBuilder();
+      ShardWrites.Builder writes =
+          createRangeDeletions(ShardRanges.getRange(leadership.getShardId(), split));
       ShardState.addPut(writes, ShardKeys.getTrimmedSplitKey(), split);
-      append(writes, this::restart);
+      leadership.whenDone(append(writes), this::restart);
     } else {
       continuePass(
           passes.getFirst(),
@@ -128,19 +157,28 @@ final class RangeTrimmer {
 
   private void continuePass(Pass pass, ByteString firstKey, Runnable onEnd) {
     Futures.onComplete(
-        CompletableFuture.supplyAsync(
-            () -> scan(pass, firstKey), leadership.getEnvironment().getBulkPool()),
+        pruner.runChunkUpdate(() -> runStep(pass, firstKey)),
         leadership.getExecutor(),
         step -> {
           ByteString nextKey = step.nextKey;
-          Runnable next = nextKey == null ? onEnd : () -> continuePass(pass, nextKey, onEnd);
-          if (step.writes.getDeletedKeysCount() == 0) {
-            next.run();
+          if (nextKey == null) {
+            onEnd.run();
           } else {
-            append(step.writes, next);
+            continuePass(pass, nextKey, onEnd);
           }
         },
         _ -> leadership.schedule(this::restart, RETRY_DELAY_MILLIS));
+  }
+
+  private CompletableFuture<Step> runStep(Pass pass, ByteString firstKey) {
+    return CompletableFuture.supplyAsync(
+            () -> scan(pass, firstKey), leadership.getEnvironment().getBulkPool())
+        .thenComposeAsync(
+            step ->
+                step.writes.getPutKeysCount() + step.writes.getDeletedKeysCount() == 0
+                    ? CompletableFuture.completedFuture(step)
+                    : append(step.writes).thenApply(_ -> step),
+            leadership);
   }
 
   private Step scan(Pass pass, ByteString firstKey) {
@@ -148,13 +186,15 @@ final class RangeTrimmer {
     ShardWrites.Builder writes = ShardWrites.newBuilder();
     try (RangeCursor cursor = new RangeCursor(store)) {
       int keyCount = 0;
+      long putBytes = 0;
       for (cursor.seek(firstKey.toByteArray()); cursor.isWithin(prefix); cursor.next()) {
-        if (keyCount++ == MAX_KEYS_PER_STEP) {
+        if (keyCount++ == MAX_KEYS_PER_STEP || putBytes >= MAX_PUT_BYTES_PER_STEP) {
           return new Step(writes, ByteString.copyFrom(cursor.getKey()));
         }
-        if (pass.isForeign.test(cursor)) {
-          ShardState.addDelete(writes, cursor.getKey());
-        }
+        int putCount = writes.getPutValuesCount();
+        pass.trimmer.accept(cursor, writes);
+        putBytes +=
+            writes.getPutValuesCount() == putCount ? 0 : writes.getPutValues(putCount).size();
       }
     }
     return new Step(writes, null);
@@ -166,7 +206,7 @@ final class RangeTrimmer {
     start();
   }
 
-  private void append(ShardWrites.Builder writes, Runnable onApplied) {
-    leadership.whenDone(leadership.append(ShardEntry.newBuilder().setWrites(writes)), onApplied);
+  private CompletableFuture<Void> append(ShardWrites.Builder writes) {
+    return leadership.append(ShardEntry.newBuilder().setWrites(writes));
   }
 }

@@ -5,6 +5,7 @@ import io.nomadtree.server.proto.ShardEntry;
 import io.nomadtree.server.proto.ShardRequest;
 import io.nomadtree.server.proto.ShardResponse;
 import io.nomadtree.server.proto.SplitRecord;
+import io.nomadtree.server.retention.Pruner;
 import io.nomadtree.server.rpc.Futures;
 import io.nomadtree.server.rpc.ShardMap;
 import io.nomadtree.server.rpc.ShardRouter;
@@ -72,13 +73,14 @@ public final class Splitter {
       ShardRouter router,
       Coordinator coordinator,
       Participant participant,
+      Pruner pruner,
       Function<ShardRequest, CompletableFuture<ShardResponse>> handler) {
     this.leadership = leadership;
     this.router = router;
     this.coordinator = coordinator;
     this.participant = participant;
     this.handler = handler;
-    trimmer = new RangeTrimmer(leadership);
+    trimmer = new RangeTrimmer(leadership, pruner);
     lastSplit = ShardRanges.readSplit(leadership.getShardId(), leadership.getState().getStore());
     trimmer.start();
   }

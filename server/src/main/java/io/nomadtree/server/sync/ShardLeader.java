@@ -174,7 +174,7 @@ final class ShardLeader {
     if (!backups.awaitsRestore()) {
       new HeadPreloader(leadership).start();
     }
-    splitter = new Splitter(leadership, router, coordinator, participant, this::handle);
+    splitter = new Splitter(leadership, router, coordinator, participant, pruner, this::handle);
     retryLinks.start();
     if (leadership.getShardId() == router.getShardId(NodeId.ROOT)) {
       if (!backups.awaitsRestore()) {

@@ -41,7 +41,8 @@ public final class ChangeLog {
     changeTail = reader.getCache().changeTail;
   }
 
-  static @Nullable EncodedWrite loadRecord(
+  /** Returns null if the store lacks the record. */
+  public static @Nullable EncodedWrite loadRecord(
       KeyValueStore store, long placementKey, Position position) {
     byte[] value = store.get(createKey(placementKey, position.timestamp, position.partIndex));
     return value == null ? null : new EncodedWrite(UnsafeByteOperations.unsafeWrap(value));

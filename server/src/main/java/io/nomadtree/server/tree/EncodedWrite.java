@@ -3,6 +3,8 @@ package io.nomadtree.server.tree;
 import com.google.protobuf.ByteString;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.codec.WireReader;
+import io.nomadtree.core.codec.WireWriter;
+import io.nomadtree.protocol.Insert;
 import io.nomadtree.server.proto.EdgeWrite;
 import io.nomadtree.server.proto.HeaderWrite;
 import io.nomadtree.server.proto.PartitionWrite;
@@ -85,6 +87,19 @@ public final class EncodedWrite {
     }
   }
 
+  /** Passes on each node of its blocks, with its fields encoded as those of an {@link Insert}. */
+  public void forEachInsert(BiConsumer<NodeId, ByteString> action) {
+    forEachBlock(
+        block -> {
+          for (PackedNodeReader node = block.openNodes(); node.nextNode(); ) {
+            WireWriter fields = new WireWriter(node.computeNodeSize());
+            action.accept(
+                node.getId(),
+                node.writeFields(fields, Insert.FIELDS_FIELD_NUMBER).buildByteString());
+          }
+        });
+  }
+
   /** Returns null unless the record inserts the block that begins with {@code firstId}. */
   @Nullable EncodedBlockWrite findBlock(NodeId firstId) {
     for (WireReader item = openItems(); item.findField(PartitionWrite.BLOCKS_FIELD_NUMBER); ) {
@@ -151,7 +166,7 @@ public final class EncodedWrite {
     return has(PartitionWrite.HEADERS_FIELD_NUMBER);
   }
 
-  boolean hasBlocks() {
+  public boolean hasBlocks() {
     return has(PartitionWrite.BLOCKS_FIELD_NUMBER);
   }
 
@@ -233,7 +248,7 @@ public final class EncodedWrite {
     return unpackingBytes;
   }
 
-  int getPartIndex() {
+  public int getPartIndex() {
     return partIndex;
   }
 

@@ -156,9 +156,14 @@ final class PackedNodeReader {
           .addContent(bytes, nameStart, nameLength);
     }
     output.addFixed64(Node.VALID_FROM_FIELD_NUMBER, validFrom);
+    return writeFields(output, Node.FIELDS_FIELD_NUMBER);
+  }
+
+  /** Serializes each remaining field as a {@link Field} with {@code fieldNumber}. */
+  WireWriter writeFields(WireWriter output, int fieldNumber) {
     while (nextField()) {
       output
-          .beginField(Node.FIELDS_FIELD_NUMBER, computeFieldSize())
+          .beginField(fieldNumber, computeFieldSize())
           .beginField(Field.NAME_FIELD_NUMBER, fieldNameLength)
           .addContent(bytes, fieldNameStart, fieldNameLength)
           .beginField(Field.VALUE_FIELD_NUMBER, valueLength)

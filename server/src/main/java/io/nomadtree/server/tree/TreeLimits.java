@@ -43,6 +43,11 @@ record TreeLimits(int tailBytes, int maxRowBytes) {
     return tailBytes / 64;
   }
 
+  /** Returns the size from which a stored transaction shares its fields with its records. */
+  int getMinSharingBytes() {
+    return tailBytes / 32;
+  }
+
   /** Returns how many record positions a head keeps. */
   int getRecentRecordCount() {
     return Math.max(2, tailBytes >> 14);

@@ -93,6 +93,11 @@ public final class TreeStore {
     return cache.findLoadedPartition(placementKey) != null;
   }
 
+  /** Returns the size from which a stored transaction shares its fields with its records. */
+  public int getMinSharingBytes() {
+    return cache.caches.limits.getMinSharingBytes();
+  }
+
   public RecentChanges getRecentChanges() {
     return recentChanges;
   }

@@ -87,7 +87,8 @@ public final class ChainLink {
       long base,
       int position) {
     var transaction =
-        new DecodedTransaction(envelope, ByteString.EMPTY, List.of(), Collections.emptySortedMap());
+        new DecodedTransaction(
+            envelope, ByteString.EMPTY, List.of(), Collections.emptySortedMap(), false);
     ChainLink link =
         new ChainLink(transaction, base, position, verdict.getTimestamp(), uploader, author);
     link.fallbackIndexes.addAll(verdict.getFallbackIndexesList());

@@ -16,7 +16,7 @@ import io.nomadtree.server.proto.ArchivedDecision;
 import io.nomadtree.server.proto.ManifestShard;
 import io.nomadtree.server.proto.PartitionWrite;
 import io.nomadtree.server.proto.StoredTransaction;
-import io.nomadtree.server.shard.TransactionStore;
+import io.nomadtree.server.shard.ChunkCodec;
 import io.nomadtree.server.simulation.MemoryObjectStore;
 import io.nomadtree.server.simulation.Simulation;
 import io.nomadtree.server.storage.Messages;
@@ -169,7 +169,7 @@ final class ArchiveChecker {
   private static List<Verdict> listVerdicts(ArchivedDecision decision) {
     return decision.getCompressedChunk().isEmpty()
         ? List.of()
-        : TransactionStore.decodeChunk(decision.getCompressedChunk().toByteArray())
+        : ChunkCodec.decodeDecided(decision.getCompressedChunk(), decision.getPartitionWritesList())
             .getTransactionsList()
             .stream()
             .map(StoredTransaction::getVerdict)

@@ -8,8 +8,8 @@ import io.nomadtree.protocol.TransactionRecord;
 import io.nomadtree.server.proto.ShardEntry;
 import io.nomadtree.server.proto.ShardWrites;
 import io.nomadtree.server.proto.StoredTransaction;
+import io.nomadtree.server.shard.ChunkCodec;
 import io.nomadtree.server.shard.ShardKeys;
-import io.nomadtree.server.shard.TransactionStore;
 import io.nomadtree.server.storage.Messages;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -42,7 +42,7 @@ final class DecisionTap {
         Messages.parse(ShardEntry.parser(), serializedEntry).getDecision().getHomeWrites();
     for (int i = 0; i < writes.getPutKeysCount(); i++) {
       if (writes.getPutKeys(i).startsWith(CHUNK_PREFIX)) {
-        TransactionStore.decodeChunk(writes.getPutValues(i).toByteArray())
+        ChunkCodec.decodeDecided(writes.getPutValues(i), writes.getPartitionWritesList())
             .getTransactionsList()
             .forEach(this::addTransaction);
       }

@@ -289,24 +289,6 @@ class ScalingScriptTest extends ScriptedTestBase {
     cluster.awaitSettled();
   }
 
-  /** Returns as soon as the new shard serves. */
-  private void splitAt(long splitKey) {
-    int shardId = ClusterMaps.toShardMap(cluster.getMap()).getShardId(splitKey);
-    int newShardId =
-        cluster
-            .change(
-                ClusterChange.newBuilder()
-                    .setSplitShard(
-                        SplitShardRequest.newBuilder().setShardId(shardId).setSplitKey(splitKey)))
-            .getNewId();
-    simulation.runUntil(
-        "the new shard to serve",
-        10_000,
-        () ->
-            cluster.getReplicas().stream()
-                .anyMatch(replica -> replica.getShardId() == newShardId && replica.getServing()));
-  }
-
   private void configure(ClusterSettings.Builder settings) {
     cluster.change(ClusterChange.newBuilder().setConfigure(settings));
   }

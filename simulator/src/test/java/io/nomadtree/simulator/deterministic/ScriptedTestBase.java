@@ -16,13 +16,16 @@ import io.nomadtree.protocol.FindTransactionsRequest;
 import io.nomadtree.protocol.GuardFailure;
 import io.nomadtree.protocol.Insert;
 import io.nomadtree.protocol.Operation;
+import io.nomadtree.protocol.SplitShardRequest;
 import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.protocol.TransactionRecord;
 import io.nomadtree.protocol.Verdict;
 import io.nomadtree.protocol.VerdictStatus;
 import io.nomadtree.server.auth.Principal;
+import io.nomadtree.server.proto.ClusterChange;
 import io.nomadtree.server.retention.RetentionPolicy;
 import io.nomadtree.server.simulation.Simulation;
+import io.nomadtree.server.topology.ClusterMaps;
 import io.nomadtree.simulator.checker.CheckResult;
 import java.util.List;
 import java.util.Map;
@@ -271,6 +274,24 @@ abstract class ScriptedTestBase {
     TransactionId id =
         commit(office, tx -> tx.append(Operation.newBuilder().setInsert(insert).build()));
     return NodeId.ofInserted(id, 0, insert);
+  }
+
+  /** Returns as soon as the new shard serves. */
+  final void splitAt(long splitKey) {
+    int shardId = ClusterMaps.toShardMap(cluster.getMap()).getShardId(splitKey);
+    int newShardId =
+        cluster
+            .change(
+                ClusterChange.newBuilder()
+                    .setSplitShard(
+                        SplitShardRequest.newBuilder().setShardId(shardId).setSplitKey(splitKey)))
+            .getNewId();
+    simulation.runUntil(
+        "the new shard to serve",
+        10_000,
+        () ->
+            cluster.getReplicas().stream()
+                .anyMatch(replica -> replica.getShardId() == newShardId && replica.getServing()));
   }
 
   /** The device subscribes to nothing, so no download of its own advances a shard's clock. */
