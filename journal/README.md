@@ -101,6 +101,7 @@ the [manual](../README.md#documentation) describes today's. [bugs/](bugs) has th
 - [A full disk and a damaged replica on a device](full-and-damaged-stores.md)
 - [Queries on a device](queries.md)
 - [Weak links, proxies and passing failures](weak-links.md)
+- [Attachments](attachments.md)
 - [The Android artifact](android.md)
 - [The app's notices, and the console's last sync](app-notices-and-last-sync.md)
 

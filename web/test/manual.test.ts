@@ -26,6 +26,7 @@ test.for([
       "guides/rename-a-field",
     ],
   },
+  { clusterName: "photo-cluster", pages: ["guides/attach-a-file"] },
   { clusterName: "tls-cluster", pages: ["guides/rotate-keys"] },
 ])("the commands of $pages work", { timeout: 900_000 }, async ({ clusterName, pages }) => {
   const directory = await createTemporaryDirectory();

@@ -42,6 +42,7 @@ export function useOutbox() {
   const notices = (useStoredState(repName, NOTICES_NAME) ?? []) as Notice[];
   const readOutbox = () => ({
     pending: device.getPendingTransactions(),
+    photos: device.getPendingAttachments(),
     failures: listFailedWork(device),
   });
   const [outbox, setOutbox] = useState(readOutbox);

@@ -2,7 +2,7 @@
  * The app's queries and transactions. docs/concepts/modeling.md explains why they commute.
  *
  *     /sales/accounts/NAME    title, city, contact, phone, credit, revenue
- *       notes/NUMBER          text, customer, author, time
+ *       notes/NUMBER          text, photo (an attachment), customer, author, time
  *       orders/NUMBER         status, total, customer, author, time
  *         1, 2, …             title, quantity, price, product (pinned), backorder
  *     /sales/products/SKU     title, unit, price, stock (a reference)
@@ -11,6 +11,7 @@
 import {
   createPinnedReference,
   Decimal,
+  findAttachment,
   NODE_NAME,
   parseNodeId,
   type Device,
@@ -129,6 +130,7 @@ export function listNotes(reader: TreeReader, account: NodeId) {
   return listNewestFirst(reader, account, "notes").map((node) => ({
     ...toEntry(node),
     text: readText(node, "text") ?? "",
+    photo: findAttachment(node.fields.get("photo")),
     number: node.name,
   }));
 }
@@ -218,7 +220,19 @@ export function addNote(
 ) {
   checkUnsaved(listNotes(tx.snapshot, account), number);
   tx.setMetadata("note");
-  tx.insert(tx.ensure(account, "notes"), number, { text, ...describeEntry(tx, account, author) });
+  return tx.insert(tx.ensure(account, "notes"), number, {
+    text,
+    ...describeEntry(tx, account, author),
+  });
+}
+
+export function addPhoto(
+  tx: TransactionBuilder,
+  account: NodeId,
+  photo: Uint8Array,
+  author: string,
+) {
+  tx.attach(addNote(tx, account, "Photo", author, createEntryNumber()), "photo", photo);
 }
 
 /** Two reps' values for one field are a true conflict, so each edit is a transaction of its own. */

@@ -1,4 +1,10 @@
 import { create } from "@bufbuild/protobuf";
+import { parseAttachment, type Attachment } from "./attachments/attachment.js";
+import {
+  DeviceAttachments,
+  type AttachmentResult,
+  type PendingAttachment,
+} from "./attachments/device-attachments.js";
 import { SubscriptionSchema } from "./generated/nomadtree/v1/tree_pb.js";
 import { checkSynchronous } from "./model/errors.js";
 import {
@@ -31,14 +37,14 @@ import { TransactionBatch, type SavedTransaction } from "./state/transaction-bat
 import { callStorage } from "./store/storage-errors.js";
 import type { Storage } from "./store/storage.js";
 import { AutoSync, type SyncStatus } from "./sync/auto-sync.js";
-import { createEndpoint, type ClientOptions } from "./sync/failover.js";
+import { createEndpoint, type ClientOptions, type RequestOptions } from "./sync/failover.js";
 import { Synchronizer, type SyncOptions, type SyncResult } from "./sync/synchronizer.js";
 import { TransactionBuilder } from "./transaction-builder.js";
 
 /**
  * A replica of part of the tree, with a durable outbox. Reads are synchronous. A change resolves
- * once it is durable, and listeners hear of it just before. Only `sync`, `startAutoSync` and
- * `server` use the network.
+ * once it is durable, and listeners hear of it just before. Only `sync`, `startAutoSync`,
+ * `uploadAttachments`, `readAttachment` and `server` use the network.
  *
  * Each token subject has its own outbox and replica. The device selects those of the current token
  * when it opens, and at each change and sync.
@@ -49,6 +55,7 @@ export class Device {
   readonly #local: LocalState;
   readonly #options: ClientOptions;
   readonly #synchronizer: Synchronizer;
+  readonly #attachments: DeviceAttachments;
 
   private constructor(local: LocalState, options: ClientOptions) {
     const endpoint = createEndpoint(options);
@@ -56,6 +63,7 @@ export class Device {
     this.#local = local;
     this.#options = options;
     this.#synchronizer = new Synchronizer(local, endpoint);
+    this.#attachments = new DeviceAttachments(local, this.#synchronizer);
   }
 
   /** Opens a device that owns `storage`, and loads its replica into memory. */
@@ -140,13 +148,41 @@ export class Device {
   }
 
   /**
-   * Syncs now, after each save, and whenever the server reports a change in scope, until the
-   * returned function is called or the device is closed. `onStatus` hears of each new state, and of
-   * each new error in the state `failed`.
+   * Uploads the attachments whose transactions have verdicts, retrying until the timeout. The next
+   * call continues each where it has stopped. It pauses while the device syncs, and rejects if no
+   * retry can succeed.
+   */
+  uploadAttachments(options: RequestOptions = {}): Promise<AttachmentResult> {
+    return this.#attachments.uploadAll(options);
+  }
+
+  /** Returns the attachments that the server has not stored yet, in queue order. */
+  getPendingAttachments(): PendingAttachment[] {
+    return this.#attachments.listPending();
+  }
+
+  /** Returns the device's own copy if it has one, and otherwise downloads the content. */
+  async readAttachment(
+    attachment: Attachment | string,
+    options: RequestOptions = {},
+  ): Promise<Uint8Array<ArrayBuffer>> {
+    return this.#attachments.readContent(parseAttachment(attachment), options);
+  }
+
+  /**
+   * Syncs now, after each save, and whenever the server reports a change in scope, and then uploads
+   * the attachments, until the returned function is called or the device is closed. `onStatus`
+   * hears of each new state, and of each new error in the state `failed`.
    */
   startAutoSync(onStatus: (status: SyncStatus) => void = () => undefined): () => void {
     const controller = new AbortController();
-    void new AutoSync(this.#local, this.#synchronizer, onStatus, controller.signal).run();
+    void new AutoSync(
+      this.#local,
+      this.#synchronizer,
+      this.#attachments,
+      onStatus,
+      controller.signal,
+    ).run();
     return () => controller.abort();
   }
 

@@ -1,4 +1,6 @@
 /** The entry point `@nomadtree/sdk`. The durable storages are in `/browser` and `/node`. */
+export { findAttachment, type Attachment } from "./attachments/attachment.js";
+export type { AttachmentResult, PendingAttachment } from "./attachments/device-attachments.js";
 export { Device } from "./device.js";
 export { Decimal, type DecimalInput } from "./model/decimal.js";
 export {

@@ -5,6 +5,8 @@ import {
   type MessageInitShape,
   type MessageShape,
 } from "@bufbuild/protobuf";
+import { AttachmentTransfer } from "./attachments/attachment-transfer.js";
+import { parseAttachment, type Attachment } from "./attachments/attachment.js";
 import * as api from "./generated/nomadtree/v1/api_pb.js";
 import * as query from "./generated/nomadtree/v1/query_pb.js";
 import * as wire from "./generated/nomadtree/v1/transaction_pb.js";
@@ -203,6 +205,17 @@ export class ServerClient {
       throw new NomadtreeError("NOT_FOUND", `path ${path} does not exist`);
     }
     return node.id;
+  }
+
+  /**
+   * Downloads the content, and checks its hash. The timeout applies to each part. `NOT_FOUND` means
+   * that the content has not been uploaded yet, or has been erased.
+   */
+  async downloadAttachment(
+    attachment: Attachment | string,
+    options: RequestOptions = {},
+  ): Promise<Uint8Array<ArrayBuffer>> {
+    return new AttachmentTransfer(this.endpoint).download(parseAttachment(attachment), options);
   }
 
   /** Returns the ID of the shard that stores `node`. */

@@ -1,3 +1,5 @@
+import { createAttachment, type Attachment } from "./attachments/attachment.js";
+import { splitContent } from "./attachments/outbox-attachments.js";
 import { Decimal, type DecimalInput } from "./model/decimal.js";
 import { drawPlacementKey, type NodeId, type Placement } from "./model/ids.js";
 import { normalizeName } from "./model/node-names.js";
@@ -104,6 +106,17 @@ export class TransactionBuilder {
   ensure(parent: NodeId, name: string): NodeId {
     const spelling = this.#draft.reader.selectChildName(parent, name);
     return this.#create({ op: "ensure", parent, name: spelling });
+  }
+
+  /**
+   * Saves a copy of `content` with the transaction, and `set`s the field to the result's `value`.
+   * `Device.uploadAttachments` sends the content once the transaction has a verdict.
+   */
+  attach(node: NodeId, field: string, content: Uint8Array): Attachment {
+    const attachment = createAttachment(node, field, content);
+    this.set(node, field, attachment.value);
+    this.#draft.contents.set(attachment.value, splitContent(content));
+    return attachment;
   }
 
   /** Overwrites a field. It is refused if someone else has given the field another value. */

@@ -6,6 +6,7 @@ import { addNote, listNotes, listOrders, saveEntry, type Account, type Order } f
 import { describeWork, isPartlyLost } from "../work.js";
 import { ErrorMessage, Form, StateBadge } from "./controls.js";
 import { Detail } from "./detail.js";
+import { Photo, PhotoButton } from "./photo.js";
 
 export function AccountPage({ account }: { account: Account }) {
   const orders = useLiveQuery((reader) => listOrders(reader, account.id));
@@ -114,9 +115,11 @@ function Notes({ account }: { account: Account }) {
         <button disabled={text.trim() === ""}>Save note</button>
       </Form>
       <ErrorMessage text={error} />
+      <PhotoButton account={account} />
       {notes.map((note) => (
         <article key={note.id}>
           <p>{note.text}</p>
+          {note.photo && <Photo key={note.photo.value} attachment={note.photo} />}
           <div class="row">
             <small>
               {note.author} · {formatTime(note.time)}

@@ -61,15 +61,20 @@ function useStartAccount(accounts: Account[]): Account | undefined {
 
 function TopBar({ status, draftCount }: { status: SyncStatus; draftCount: number }) {
   const session = useSession();
-  const { pending, failures, notices } = useOutbox();
+  const { pending, photos, failures, notices } = useOutbox();
   const attentionCount = failures.length + draftCount;
   const isAllCommitted =
-    pending.length + attentionCount === 0 && notices.every(({ state }) => state === "committed");
+    pending.length + photos.length + attentionCount === 0 &&
+    notices.every(({ state }) => state === "committed");
   const confirmSignOut = () => {
     const question =
       "Sign out? All accounts are removed from this tablet until you sign in again with a network.";
-    const unsentText = `\n\n${pending.length} saved on this tablet will reach the office only after that.`;
-    if (confirm(question + (pending.length > 0 ? unsentText : ""))) {
+    const unsentCount = new Set([
+      ...pending.map(({ id }) => id),
+      ...photos.map(({ transaction }) => transaction),
+    ]).size;
+    const unsentText = `\n\n${unsentCount} saved on this tablet will reach the office only after that.`;
+    if (confirm(question + (unsentCount > 0 ? unsentText : ""))) {
       void signOut(session);
     }
   };
@@ -87,6 +92,11 @@ function TopBar({ status, draftCount }: { status: SyncStatus; draftCount: number
           </span>
         )}
         {pending.length > 0 && <span class="badge saved">{pending.length} saved on tablet</span>}
+        {photos.length > 0 && (
+          <span class="badge saved">
+            {photos.length} {photos.length === 1 ? "photo" : "photos"} to send
+          </span>
+        )}
         {notices.length > 0 && (
           <span class="badge saved">
             {notices.length} {notices.length === 1 ? "notice" : "notices"}

@@ -11,7 +11,7 @@ import { describeDraft, DraftRepair } from "./draft-repair.js";
 import { Repair } from "./repair.js";
 
 export function OutboxPage({ accounts, drafts }: { accounts: Account[]; drafts: Draft[] }) {
-  const { pending, failures, notices } = useOutbox();
+  const { pending, photos, failures, notices } = useOutbox();
   const isDisabled = useInputDelay(
     [
       ...failures.map(({ transaction }) => transaction.id),
@@ -31,7 +31,9 @@ export function OutboxPage({ accounts, drafts }: { accounts: Account[]; drafts: 
         </div>
       </div>
       {pending.length + failures.length + drafts.length + notices.length === 0 && (
-        <p class="card empty">All your work is committed.</p>
+        <p class="card empty">
+          {photos.length > 0 ? "Only photos are left to send." : "All your work is committed."}
+        </p>
       )}
       {failures.map((failure) => (
         <WorkCard

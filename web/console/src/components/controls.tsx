@@ -1,3 +1,4 @@
+import { findAttachment } from "@nomadtree/sdk/attachments/attachment";
 import type { ComponentChildren } from "preact";
 import { formatAddress, formatTreeAddress, type AddressQuery } from "../address.js";
 import { ExactNumber } from "../api.js";
@@ -5,6 +6,7 @@ import { formatTime, toUnixMillis } from "../format.js";
 import type { Notice } from "../hooks.js";
 import type { Paging } from "../listing.js";
 import type { Value } from "../replies.js";
+import { AttachmentValue } from "./attachment-controls.js";
 
 export type Tone = "good" | "warning" | "bad" | "neutral";
 
@@ -87,7 +89,12 @@ export function FieldValue({ value }: { value: Value }) {
     return <span class="muted">absent</span>;
   }
   if (typeof value === "string") {
-    return <q class="value text">{value}</q>;
+    const attachment = findAttachment(value);
+    return attachment ? (
+      <AttachmentValue key={value} attachment={attachment} />
+    ) : (
+      <q class="value text">{value}</q>
+    );
   }
   if (value instanceof ExactNumber) {
     return <span class="value code">{value.text}</span>;

@@ -4,6 +4,7 @@ import { formatTarget, isAdministrator, type Query } from "../api.js";
 import { useReply } from "../hooks.js";
 import { useNodePage } from "../node-pages.js";
 import type { HistoryPage, Version } from "../replies.js";
+import { AttachForm } from "./attachment-controls.js";
 import {
   Badge,
   ErrorBanner,
@@ -70,6 +71,13 @@ export function NodeDetail(props: {
         )}
         {node && Object.keys(node.fields).length === 0 && <p class="empty">It has no fields.</p>}
         {node && <FieldTable fields={node.fields} />}
+        {node && isAdministrator() && (
+          <AttachForm
+            key={node.id}
+            node={node.id}
+            onCommit={(timestamp) => props.onChange({ at: timestamp })}
+          />
+        )}
         {data && history.data && !node && (
           <Absence history={history.data} snapshot={snapshot} isPath={props.node.startsWith("/")} />
         )}

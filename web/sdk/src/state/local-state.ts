@@ -26,6 +26,7 @@ export type ChangeCause =
   | "downloadApplied"
   | "rulesChanged"
   | "subscriptionsChanged"
+  | "attachmentsChanged"
   | "cacheReset"
   | "subjectChanged"
   | "otherTab";

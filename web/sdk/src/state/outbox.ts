@@ -1,4 +1,5 @@
 import { create, toBinary } from "@bufbuild/protobuf";
+import { OutboxAttachments, type NewContents } from "../attachments/outbox-attachments.js";
 import type { OutboxRecord } from "../generated/nomadtree/v1/erasure_pb.js";
 import { TransactionSchema } from "../generated/nomadtree/v1/transaction_pb.js";
 import { StoredEntrySchema } from "../generated/nomadtree/web/store_pb.js";
@@ -43,7 +44,11 @@ export class Outbox {
   /** The transactions that a pending retry or dismissal resolves. */
   pendingResolutions = new Set<TransactionId>();
 
-  constructor(private readonly store: DeviceStore) {}
+  readonly attachments: OutboxAttachments;
+
+  constructor(private readonly store: DeviceStore) {
+    this.attachments = new OutboxAttachments(store);
+  }
 
   static async load(store: DeviceStore): Promise<Outbox> {
     const outbox = new Outbox(store);
@@ -55,6 +60,7 @@ export class Outbox {
     outbox.#addPending(entries.filter((entry) => !isDecided(entry)));
     const unresolved = unresolvedSequences.map((sequence) => store.readEntries(sequence, 1));
     outbox.unresolved = (await Promise.all(unresolved)).flat().filter(isDecided);
+    await outbox.attachments.load();
     return outbox;
   }
 
@@ -170,8 +176,10 @@ export class Outbox {
     entries: readonly OutboxEntry[],
     homeKey: bigint,
     lostNonces = this.store.state.lostNonces,
+    contents: NewContents = new Map(),
   ): Promise<void> {
-    await this.store.write({ state: { homeKey, lostNonces }, entries });
+    const write = { state: { homeKey, lostNonces }, entries };
+    await this.store.write(this.attachments.addContents(write, contents));
     this.#addPending(entries);
     this.last = entries.at(-1) ?? this.last;
   }
@@ -304,7 +312,9 @@ export class Outbox {
         timestamp <= backupHorizon
       );
     };
-    const keptSequences = new Set(unresolvedSequences);
+    await this.attachments.releaseStored(backupHorizon);
+    const attachingSequences = this.attachments.records.map(({ sequence }) => sequence);
+    const keptSequences = new Set([...unresolvedSequences, ...attachingSequences]);
     let firstSequence = resendSequence === 0n ? 1n : undefined;
     for (let count = 1; firstSequence; count = Math.min(2 * count, MAX_SCAN_PAGE_SIZE)) {
       const entries: OutboxEntry[] = await this.store.readEntries(firstSequence, count);

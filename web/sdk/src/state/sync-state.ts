@@ -214,6 +214,7 @@ export class SyncState {
         return false;
       }
       await replicaLog.rewriteLog(store, replica);
+      await this.local.outbox.attachments.deleteErased();
       if (!(await store.tryPurgeFiles())) {
         return false;
       }

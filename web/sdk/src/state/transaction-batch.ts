@@ -21,6 +21,7 @@ export class TransactionBatch {
   readonly #homeKey: bigint;
   readonly #transactions: SavedTransaction[] = [];
   readonly #entries: OutboxEntry[] = [];
+  readonly #contents = new Map<string, readonly Uint8Array[]>();
 
   private constructor(private readonly local: LocalState) {
     this.#homeKey = local.store.state.homeKey || drawKey();
@@ -52,6 +53,7 @@ export class TransactionBatch {
         const transaction = draft.finish();
         this.#checkNotResolved(transaction);
         this.#entries.push(this.#createEntry(transaction));
+        draft.contents.forEach((chunks, value) => this.#contents.set(value, chunks));
         const { fallbackIndexes } = draft;
         this.#transactions.push({ ...transaction, result: undefined, fallbackIndexes });
         isAdded = true;
@@ -69,10 +71,12 @@ export class TransactionBatch {
     const { local } = this;
     if (this.#entries.length > 0) {
       const view = local.getView();
-      await local.outbox.append(this.#entries, this.#homeKey).catch((error: unknown) => {
-        const ids = this.#transactions.map(({ id }) => id);
-        throw isWriteInDoubt(error) ? new SaveOutcomeUnknownError(ids, error) : error;
-      });
+      await local.outbox
+        .append(this.#entries, this.#homeKey, undefined, this.#contents)
+        .catch((error: unknown) => {
+          const ids = this.#transactions.map(({ id }) => id);
+          throw isWriteInDoubt(error) ? new SaveOutcomeUnknownError(ids, error) : error;
+        });
       this.#entries.forEach(({ transaction }) => view.applyPending(transaction));
       local.liveQueries.update(view.keepChanges());
       local.changeListeners.publish("transactionSaved");

@@ -1,5 +1,6 @@
 import { create, toBinary } from "@bufbuild/protobuf";
 import { dequal } from "dequal";
+import type { DeviceAttachments } from "../attachments/device-attachments.js";
 import { WatchFrameSchema, WatchRequestSchema } from "../generated/nomadtree/v1/watch_pb.js";
 import { describeError } from "../model/errors.js";
 import { sleep } from "../model/waiting.js";
@@ -38,6 +39,7 @@ export class AutoSync {
   /** Aborted to end the current sync, stream and delays, and start them anew. */
   #round = new AbortController();
   #syncRequest = new AbortController();
+  #uploadRequest = new AbortController();
   /** Aborted to open the stream anew. */
   #stream = new AbortController();
   /** Aborted to end the delay after a rejected stream. */
@@ -50,6 +52,7 @@ export class AutoSync {
   constructor(
     private readonly local: LocalState,
     private readonly synchronizer: Synchronizer,
+    private readonly attachments: DeviceAttachments,
     private readonly onStatus: (status: SyncStatus) => void,
     signal: AbortSignal,
   ) {
@@ -92,7 +95,11 @@ export class AutoSync {
       this.#subscriptions = this.local.store.state.subscriptions;
       const { signal } = this.#round;
       const isHidden = typeof document !== "undefined" && document.hidden;
-      await Promise.all([this.#runSyncs(signal), isHidden || this.#runWatch(signal)]);
+      await Promise.all([
+        this.#runSyncs(signal),
+        this.#runUploads(signal),
+        isHidden || this.#runWatch(signal),
+      ]);
     }
     removeListener();
   }
@@ -111,6 +118,7 @@ export class AutoSync {
             this.#streamDelay.abort();
           }
           this.#setStatus({ state: "online" });
+          this.#uploadRequest.abort();
         }
         if (this.local.outbox.unresolved.length > 0 || this.#isWaitingForStream) {
           delayMillis = POLL_MILLIS;
@@ -120,6 +128,23 @@ export class AutoSync {
         delayMillis = FAILURE_DELAY_MILLIS;
       }
       await sleep(delayMillis, signal, request.signal);
+    }
+  }
+
+  /** Uploads the pending attachments after each complete sync. */
+  async #runUploads(signal: AbortSignal): Promise<void> {
+    while (!signal.aborted) {
+      await sleep(Infinity, signal, this.#uploadRequest.signal);
+      this.#uploadRequest = new AbortController();
+      try {
+        if (!signal.aborted && this.attachments.listPending().length > 0) {
+          await this.attachments.uploadAll({ timeoutMillis: Infinity, signal });
+        }
+      } catch (error) {
+        this.#setStatus({ state: "failed", error });
+        await sleep(FAILURE_DELAY_MILLIS, signal);
+        this.#syncRequest.abort();
+      }
     }
   }
 

@@ -26,7 +26,7 @@ export interface Endpoint {
   urlIndex: number;
 }
 
-const DEFAULT_TIMEOUT_MILLIS = 30_000;
+export const DEFAULT_TIMEOUT_MILLIS = 30_000;
 const TOKEN_RETRY_MILLIS = 30_000;
 /** The server sends a frame at least every second while it works. */
 export const MIN_IDLE_TIMEOUT_MILLIS = 3000;

@@ -83,9 +83,14 @@ export class Synchronizer {
     };
   }
 
+  /** Resolves once the syncs that run now have ended. */
+  async waitForSyncs(): Promise<void> {
+    await Promise.allSettled(this.#runningSyncs);
+  }
+
   /** Ends the running syncs as their timeouts would, and waits for them. */
   async close(): Promise<void> {
     this.#closing.abort(new Error("the device is closed"));
-    await Promise.allSettled(this.#runningSyncs);
+    await this.waitForSyncs();
   }
 }

@@ -22,6 +22,8 @@ export class TransactionDraft {
   /** The operations whose `otherwise` list ran on the view. */
   readonly fallbackIndexes: number[] = [];
   readonly insertedIds = new Set<NodeId>();
+  /** The chunks of each attachment that it adds, by its value. */
+  readonly contents = new Map<string, readonly Uint8Array[]>();
   readonly #operations: Operation[] = [];
   readonly #restriction: FallbackRestriction;
 

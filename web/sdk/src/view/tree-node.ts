@@ -1,3 +1,4 @@
+import { parseAttachment, type Attachment } from "../attachments/attachment.js";
 import { Decimal } from "../model/decimal.js";
 import { NomadtreeError } from "../model/errors.js";
 import type { NodeId, Timestamp } from "../model/ids.js";
@@ -48,6 +49,12 @@ export class TreeNode {
 
   getBoolean(field: string): boolean | null {
     return this.#getTyped(field, "a boolean", (value) => typeof value === "boolean");
+  }
+
+  /** Returns what `Device.readAttachment` takes. */
+  getAttachment(field: string): Attachment | null {
+    const text = this.getText(field);
+    return text === null ? null : parseAttachment(text);
   }
 
   /** Returns the target of a live or pinned reference. */
