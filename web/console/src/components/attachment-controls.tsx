@@ -17,7 +17,10 @@ export function AttachmentValue({ attachment }: { attachment: Attachment }) {
   const [isImage, setIsImage] = useState(true);
   const url = useObjectUrl(content);
   const { runAction, isRunning, notice } = useAction(() => undefined);
-  const load = async () => void setContent(await downloadAttachment(attachment));
+  const load = async () => {
+    setContent(await downloadAttachment(attachment));
+    return undefined;
+  };
   return (
     <span class="attachment" title={attachment.value}>
       Attachment of {SIZE_FORMAT.format(attachment.size)}{" "}

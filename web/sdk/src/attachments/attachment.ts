@@ -23,7 +23,7 @@ export interface Attachment {
 
 /** Returns undefined if `value` is no attachment. */
 export function findAttachment(value: Value | undefined): Attachment | undefined {
-  const [text, hash, size, node, field] = (typeof value === "string" && TEXT.exec(value)) || [];
+  const [text, hash, size, node, field] = TEXT.exec(typeof value === "string" ? value : "") ?? [];
   return text && hash && node && field && Number(size) <= MAX_ATTACHMENT_BYTES
     ? { value: text, sha256: hash, size: Number(size), node: parseNodeId(node), field }
     : undefined;
@@ -55,6 +55,6 @@ export function createAttachment(node: NodeId, field: string, content: Uint8Arra
 /** Returns the attachments that the `set` operations of `transaction` write. */
 export function listAttachments({ operations }: Transaction): Attachment[] {
   return operations.flatMap(
-    (operation) => (operation.op === "set" && findAttachment(operation.value)) || [],
+    (operation) => findAttachment(operation.op === "set" ? operation.value : null) ?? [],
   );
 }

@@ -23,7 +23,7 @@ export type NewContents = ReadonlyMap<string, readonly Uint8Array[]>;
 export function splitContent(content: Uint8Array): Uint8Array[] {
   return Array.from({ length: countChunks(content.length) }, (_, index) =>
     Uint8Array.prototype.slice.call(content, index * CHUNK_BYTES, (index + 1) * CHUNK_BYTES),
-  ) as Uint8Array[];
+  );
 }
 
 /**

@@ -137,7 +137,7 @@ export class AutoSync {
       await sleep(Infinity, signal, this.#uploadRequest.signal);
       this.#uploadRequest = new AbortController();
       try {
-        if (!signal.aborted && this.attachments.listPending().length > 0) {
+        if (this.attachments.listPending().length > 0) {
           await this.attachments.uploadAll({ timeoutMillis: Infinity, signal });
         }
       } catch (error) {

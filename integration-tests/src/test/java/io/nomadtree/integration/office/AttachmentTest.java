@@ -154,7 +154,8 @@ class AttachmentTest extends OfficeTestBase {
   }
 
   @Test
-  void erasureRemovesDismissedWorkBelowTheNodeAndSparesRetriedWork() throws Exception {
+  void erasureRemovesDismissedWorkBelowTheNodeAndSparesRetriedWork(@TempDir Path directory)
+      throws Exception {
     Device rep = openDevice(west);
     String acme = admin.getId("~/west/acme");
     Saved dismissed = attachToNewVisit(rep);
@@ -169,8 +170,13 @@ class AttachmentTest extends OfficeTestBase {
         retried.transaction,
         acme);
 
+    Path backup = directory.resolve("backup");
+    runOnCluster("backup", backup, "--copy-only").assertSuccess();
+
     erase("'node':'" + acme + "'");
     syncAndUpload(rep);
+    assertThat(hasStoredObjects(dismissed.attachment)).isFalse();
+    runAttachments("copy", backup).assertSuccess();
 
     assertThat(hasStoredObjects(dismissed.attachment)).isFalse();
     assertFails(() -> rep.readAttachment(dismissed.attachment), "no read grant");
@@ -223,7 +229,11 @@ class AttachmentTest extends OfficeTestBase {
   }
 
   private static CommandResult runAttachments(Object... arguments) {
-    List<Object> all = new ArrayList<>(List.of("attachments"));
+    return runOnCluster("attachments", arguments);
+  }
+
+  private static CommandResult runOnCluster(String command, Object... arguments) {
+    List<Object> all = new ArrayList<>(List.of(command));
     all.addAll(List.of(arguments));
     all.addAll(List.of("--cluster", ClusterTestBase.getSharedDirectory()));
     return CommandResult.runCommand(all.toArray());

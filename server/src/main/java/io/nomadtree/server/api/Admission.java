@@ -29,7 +29,10 @@ import org.jspecify.annotations.Nullable;
  * therefore never keep an upload out, and the back office keeps no download out.
  */
 final class Admission {
-  private static final int DEFERRED_WORK_DELAY_SECONDS = 20;
+  /** The Retry-After of an attachment's upload, while syncs wait and while other uploads run. */
+  private static final int SYNC_BACKLOG_DELAY_SECONDS = 20;
+
+  private static final int ATTACHMENT_BACKLOG_DELAY_SECONDS = 2;
 
   /** Requests above this size leave an eighth of the memory to the usual syncs. */
   private static final long LARGE_REQUEST_BYTES = 1 << 20;
@@ -60,6 +63,7 @@ final class Admission {
   private final AtomicLong totalReservedBytes = new AtomicLong();
   private final AtomicLong totalDownloadBytes = new AtomicLong();
   private final AtomicLong totalReplyBytes = new AtomicLong();
+  private final AtomicLong totalAttachmentBytes = new AtomicLong();
   private final ReplyBuffers replyBuffers;
   private final Map<String, SubjectQuota> quotasBySubject = new HashMap<>();
 
@@ -169,16 +173,6 @@ final class Admission {
     }
   }
 
-  /**
-   * Throws {@code OVERLOADED} while the syncs need all cores, for work that must not delay them.
-   */
-  void checkNoSyncWaits() {
-    if (!workQueue.hasFreePermit()) {
-      throw new QueueFullException(
-          "syncs are waiting, and they go first", DEFERRED_WORK_DELAY_SECONDS);
-    }
-  }
-
   /** Queued syncs and streams leave an eighth of the connections to the other requests. */
   private void checkQueueLimits(int addedCount) {
     int queuedCount = workQueue.getWaiterCount() + downloadQueue.getWaiterCount() + addedCount;
@@ -201,6 +195,7 @@ final class Admission {
     private long downloadBytes;
     private long replyBytes;
     private long bufferBytes;
+    private long attachmentBytes;
     private boolean isStream;
     private long queuedBytes;
     private ReplyBuffers.@Nullable Reader reader;
@@ -236,6 +231,22 @@ final class Admission {
               connection.abortConnection();
             }
           };
+    }
+
+    /**
+     * Admits the upload of an attachment before its body is read, unless it could delay a sync. The
+     * bodies can have a sixteenth of the memory, and their copies take up to four times that.
+     */
+    void beginAttachmentUpload(long bodyBytes) {
+      if (!workQueue.hasFreePermit() || workQueue.getWaiterCount() > 0) {
+        throw new QueueFullException(
+            "syncs are waiting, and they go first", SYNC_BACKLOG_DELAY_SECONDS);
+      }
+      attachmentBytes = bodyBytes;
+      if (totalAttachmentBytes.getAndAdd(bodyBytes) >= getCapacityBytes() / 16) {
+        throw new QueueFullException(
+            "the node is receiving other attachments", ATTACHMENT_BACKLOG_DELAY_SECONDS);
+      }
     }
 
     /** Adds the operations of an upload to the request's cost. */
@@ -362,6 +373,9 @@ final class Admission {
       totalDownloadBytes.addAndGet(-downloadBytes);
       totalReplyBytes.addAndGet(-replyBytes);
       totalQueuedBytes.addAndGet(-queuedBytes);
+      if (attachmentBytes > 0) {
+        totalAttachmentBytes.addAndGet(-attachmentBytes);
+      }
       endWork();
       if (quota != null) {
         quota.release();

@@ -27,14 +27,19 @@ final class BodyReader {
 
   /** Calls {@code memoryReserver}, which can throw, for each part of the body. */
   static CompletableFuture<byte[]> readBody(HttpCall call, LongConsumer memoryReserver) {
+    BodyReader reader = new BodyReader(memoryReserver, getMaxSize(call));
+    return call.readBody(reader::addPart).thenApply(_ -> reader.getBody());
+  }
+
+  /** Returns the size that the body can reach, or throws if that exceeds the limit. */
+  static int getMaxSize(HttpCall call) {
     // The HTTP decoder has rejected a Content-Length that is not a number.
     String contentLength = call.getHeader(HttpHeaderNames.CONTENT_LENGTH);
     long maxSize = contentLength == null ? Limits.MAX_REQUEST_BYTES : Long.parseLong(contentLength);
     if (maxSize > Limits.MAX_REQUEST_BYTES) {
       throw RequestDecoder.createSizeError("Content-Length " + contentLength);
     }
-    BodyReader reader = new BodyReader(memoryReserver, (int) maxSize);
-    return call.readBody(reader::addPart).thenApply(_ -> reader.getBody());
+    return (int) maxSize;
   }
 
   private void addPart(ByteBuf part) {

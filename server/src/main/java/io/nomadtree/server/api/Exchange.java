@@ -301,7 +301,7 @@ final class Exchange {
     ticket = admitted;
     resources.connections.beginRequest(call.getConnection().getChannel());
     if (isAttachmentUpload()) {
-      resources.admission.checkNoSyncWaits();
+      admitted.beginAttachmentUpload(BodyReader.getMaxSize(call));
     }
     RequestDecoder decoder = decoderSupplier.get();
     return continueOnEventLoop(admitted.getStart())

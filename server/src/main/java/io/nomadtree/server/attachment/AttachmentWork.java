@@ -43,6 +43,11 @@ public record AttachmentWork(AttachmentAttempt first, AttachmentAttempt last) {
         || (first.getWritesValue() && !last.getIsRedacted());
   }
 
+  /** Returns whether a redaction has removed the value from the work. */
+  public boolean isErased() {
+    return !isUndecided() && !usesValue() && (first.getIsRedacted() || last.getIsRedacted());
+  }
+
   /** Returns the nodes that have got the value in place of the one that it names. */
   public List<NodeId> listRedirectTargets() {
     return last.getRedirectTargetsList().stream().map(NodeId::of).toList();

@@ -33,6 +33,9 @@ final class AttachmentSweep {
   private final ErasureArchive archive;
   private @Nullable Job job;
 
+  /** Each poll repeats the failure of the last job, so that the report shows it without gaps. */
+  private CompletableFuture<Void> lastOutcome = DONE;
+
   AttachmentSweep(
       Leadership leadership, ErasureRegistry registry, ShardRouter router, ErasureArchive archive) {
     this.leadership = leadership;
@@ -57,10 +60,11 @@ final class AttachmentSweep {
     Job current = job;
     if (current != null) {
       if (!current.completion.isDone()) {
-        return DONE;
+        return lastOutcome;
       }
       job = null;
-      return current.completion.thenCompose(_ -> recordDeletion(current.erasure));
+      lastOutcome = current.completion;
+      return lastOutcome.thenCompose(_ -> recordDeletion(current.erasure));
     }
     // An upload notices an erasure only once its shard knows `through`.
     List<StoredErasure> due =
@@ -75,7 +79,7 @@ final class AttachmentSweep {
               deleteAttachments(
                   new AttachmentStore(objects), registry.loadRedaction(due.getFirst())));
     }
-    return DONE;
+    return due.isEmpty() ? DONE : lastOutcome;
   }
 
   private CompletableFuture<Void> recordDeletion(StoredErasure started) {
@@ -162,7 +166,7 @@ final class AttachmentSweep {
   }
 
   private static boolean isErased(Redaction redaction, Attachment attachment, AttachmentWork work) {
-    return (!work.isUndecided() && !work.usesValue())
+    return work.isErased()
         || (work.last().getTimestamp() <= redaction.getThrough()
             && work.listRedirectTargets().stream()
                 .anyMatch(node -> redaction.erasesField(node, attachment.field())));

@@ -55,9 +55,6 @@ public final class AttachmentRoutes {
 
   private static final long MAX_QUEUE_MILLIS = 1000;
 
-  /** What a reader of the whole content holds while its client is slow. */
-  private static final int STREAMED_PART_BYTES = 1 << 20;
-
   private record Services(
       AttachmentStore store, AttachmentUploads uploads, AttachmentDownloads downloads) {}
 
@@ -152,7 +149,7 @@ public final class AttachmentRoutes {
       permits.acquireUninterruptibly();
       ByteString part;
       try {
-        part = getServices().store.readContent(stored, offset, STREAMED_PART_BYTES);
+        part = getServices().store.readContent(stored, offset, AttachmentStore.MAX_PART_BYTES);
         part.asReadOnlyByteBufferList().forEach(digest::update);
       } finally {
         permits.release();

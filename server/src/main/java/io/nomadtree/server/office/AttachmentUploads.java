@@ -16,6 +16,7 @@ import io.nomadtree.server.attachment.AttachmentStore;
 import io.nomadtree.server.attachment.AttachmentWork;
 import io.nomadtree.server.attachment.UploadName;
 import io.nomadtree.server.json.Arguments;
+import io.nomadtree.server.proto.AttachmentManifest;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -81,12 +82,28 @@ final class AttachmentUploads {
       throw Arguments.createMalformed("\"" + objectName + "\" is no object of an attachment");
     }
     List<NodeId> nodes = List.of(name.node());
-    if (!isErased(cluster, name, nodes, name.timestamp())) {
-      await(store.objects().putObject(objectName, content));
-      if (isErased(cluster, name, nodes, name.timestamp())) {
-        await(store.deleteUpload(name, cluster.runtime().executor()));
-      }
+    if (isErased(cluster, name, nodes, name.timestamp())) {
+      return;
     }
+    AttachmentManifest manifest =
+        objectName.equals(name.getManifestName())
+            ? AttachmentStore.parseManifest(objectName, content)
+            : null;
+    await(store.objects().putObject(objectName, content));
+    if (isErased(cluster, name, nodes, name.timestamp())
+        || (manifest != null && isErasedWork(cluster, name, manifest))) {
+      await(store.deleteUpload(name, cluster.runtime().executor()));
+    }
+  }
+
+  /** Returns whether an erasure has removed the value from failed work, or from its retry. */
+  private static boolean isErasedWork(
+      ClusterAccess cluster, UploadName name, AttachmentManifest manifest) {
+    Attachment attachment = Attachment.parse(manifest.getAttachment());
+    AttachmentWork work =
+        await(AttachmentWork.load(cluster.reads().router(), manifest.getTransaction(), attachment));
+    return work.isErased()
+        || isErased(cluster, name, work.listRedirectTargets(), work.last().getTimestamp());
   }
 
   private UploadAttachmentResponse.Builder storeContent(

@@ -65,6 +65,23 @@ class AdmissionTest {
   }
 
   @Test
+  void attachmentsLeaveTheMemoryAndThePermitsToSyncs() {
+    Ticket first = admission.admitRequest(ADMINISTRATOR);
+    first.beginAttachmentUpload(1 << 20);
+    Ticket rejected = admission.admitRequest(REP);
+    assertThatThrownBy(() -> rejected.beginAttachmentUpload(1 << 20))
+        .hasMessageContaining("other attachments");
+    rejected.release();
+    first.release();
+    admission.admitRequest(REP).beginAttachmentUpload(1000);
+
+    admission.getWorkQueue().requestPermit(SyncClass.PAGE);
+
+    assertThatThrownBy(() -> admission.admitRequest(REP).beginAttachmentUpload(1000))
+        .hasMessageContaining("syncs are waiting");
+  }
+
+  @Test
   void limitsRateOfEachSubject() {
     for (int i = 0; i < 10; i++) {
       admission.admitRequest(REP).release();
