@@ -65,7 +65,7 @@ final class DelayProxy implements Closeable {
     Thread reader = startThread(() -> readSegments(source, segments));
     try (target) {
       target.setTcpNoDelay(true);
-      for (Segment segment; (segment = segments.take()).bytes.length > 0; ) {
+      for (Segment segment = segments.take(); segment.bytes.length > 0; segment = segments.take()) {
         Thread.sleep(Duration.ofNanos(segment.dueNanos - System.nanoTime()));
         target.getOutputStream().write(segment.bytes);
       }

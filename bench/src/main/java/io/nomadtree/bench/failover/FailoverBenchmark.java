@@ -206,7 +206,7 @@ public final class FailoverBenchmark implements Callable<Integer> {
     settings
         .putObject("fleet")
         .put("deviceCount", deviceCount)
-        .put("processCount", Math.ceilDiv(deviceCount, DEVICES_PER_PROCESS));
+        .put("processCount", 1 + Math.ceilDiv(deviceCount, DEVICES_PER_PROCESS));
     settings.putObject("backOffice").putObject("history").put("onlineOrderCount", deviceCount / 4);
     drill.configureWorkload(settings);
     Path file = Files.writeString(temporaryDirectory.resolve("options.json"), settings.toString());
