@@ -96,6 +96,7 @@ record PositionGuards(
       }
     }
     if (isForwarded) {
+      successors.checkUse(node);
       forwardEnsuredId(requestedParent, name, node, writer);
     }
   }

@@ -181,6 +181,22 @@ class SuccessorScriptTest extends ScriptedTestBase {
   }
 
   @Test
+  void forwardedEnsureWaitsForTheReopeningOfItsMergedTarget() {
+    NodeId target = shareEnsured(bolt, "orders");
+    TransactionId ensure = queue(tx -> tx.ensure(acme, "orders"));
+    commit(office, tx -> tx.merge(target, west));
+    commit(office, tx -> tx.merge(acme, bolt));
+    BackupOperator.Backup backup = createBackup();
+    sync(rep);
+    sync(office);
+    TransactionId reopening = commit(office, tx -> tx.ensure(bolt, "orders"));
+
+    restoreAndSyncInOrder(backup, office, rep);
+
+    assertWaitsFor(ensure, reopening);
+  }
+
+  @Test
   void mergeDoesNotReopenANamesakeThatWasDeletedLater() {
     shareEnsured(acme, "orders");
     NodeId namesake = shareEnsured(bolt, "orders");
