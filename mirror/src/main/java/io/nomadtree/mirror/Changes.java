@@ -39,6 +39,9 @@ final class Changes {
   /** The parents of the new nodes that can have rows below them. */
   private final Map<String, @Nullable String> parentsById = new LinkedHashMap<>();
 
+  /** Likewise, of the nodes that can exist. */
+  private final Map<String, @Nullable String> ensuredParentsById = new LinkedHashMap<>();
+
   private final Set<String> removedIds = new LinkedHashSet<>();
   private int rowCount;
 
@@ -52,7 +55,7 @@ final class Changes {
   void createNode(Position position, @Nullable JsonNode fields) throws SQLException {
     prepareWrite();
     if (mapping.canMatchBelow(position.names)) {
-      parentsById.put(position.id, position.parent);
+      (fields != null ? parentsById : ensuredParentsById).put(position.id, position.parent);
     }
     for (int index = 0; index < changesByTable.size(); index++) {
       if (mapping.getTables().get(index).matchesPath(position.names)) {
@@ -94,20 +97,24 @@ final class Changes {
   }
 
   private void prepareWrite() throws SQLException {
-    if (!removedIds.isEmpty() || rowCount + parentsById.size() >= MAX_ROW_COUNT) {
+    if (!removedIds.isEmpty()
+        || rowCount + parentsById.size() + ensuredParentsById.size() >= MAX_ROW_COUNT) {
       flush();
     }
   }
 
   void flush() throws SQLException {
     writer.insertLinks(parentsById);
+    writer.ensureLinks(ensuredParentsById);
     Map<String, @Nullable String> knownParents = new HashMap<>(parentsById);
+    knownParents.putAll(ensuredParentsById);
     for (int index = 0; index < changesByTable.size(); index++) {
       writer.writeRows(mapping.getTables().get(index), changesByTable.get(index), knownParents);
       changesByTable.get(index).clear();
     }
     writer.deleteSubtrees(mapping.getTables(), removedIds);
     parentsById.clear();
+    ensuredParentsById.clear();
     removedIds.clear();
     rowCount = 0;
   }

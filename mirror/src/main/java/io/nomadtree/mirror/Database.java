@@ -1,6 +1,5 @@
 package io.nomadtree.mirror;
 
-import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -12,7 +11,6 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
-import org.postgresql.copy.CopyIn;
 
 /** One connection to PostgreSQL. Each parameter is an array of texts. Not thread-safe. */
 final class Database implements AutoCloseable {
@@ -90,20 +88,14 @@ final class Database implements AutoCloseable {
     return Stream.of(queryRows("SELECT " + condition, List.of()).getFirst()).anyMatch("t"::equals);
   }
 
-  /** Inserts {@code rows}, which have all columns of {@code table} in the text format of COPY. */
-  void copyRows(Table table, String rows) throws SQLException {
-    String columns =
-        table.listSqlColumns().stream()
-            .map(column -> quote(column.name()))
-            .collect(Collectors.joining(", "));
-    CopyIn copy =
+  /** The connection can do nothing else until the result is finished. */
+  CopyWriter beginCopy(String qualifiedTable, List<String> columnNames) throws SQLException {
+    String columns = columnNames.stream().map(Database::quote).collect(Collectors.joining(", "));
+    return new CopyWriter(
         connection
             .unwrap(PGConnection.class)
             .getCopyAPI()
-            .copyIn("COPY %s (%s) FROM STDIN".formatted(qualifyName(table.name()), columns));
-    byte[] bytes = rows.getBytes(StandardCharsets.UTF_8);
-    copy.writeToCopy(bytes, 0, bytes.length);
-    copy.endCopy();
+            .copyIn("COPY %s (%s) FROM STDIN".formatted(qualifiedTable, columns)));
   }
 
   private PreparedStatement prepareStatement(

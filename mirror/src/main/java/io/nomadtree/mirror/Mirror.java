@@ -4,11 +4,13 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.core.TreePaths;
+import io.nomadtree.mirror.FeedPage.Event;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.server.cluster.ClusterEndpoint;
 import io.nomadtree.server.cluster.JsonClient;
 import io.nomadtree.server.runtime.Failures;
 import java.io.IOException;
+import java.io.InputStream;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -162,7 +164,12 @@ public final class Mirror {
     schema.saveEpoch(readTopNode(client, "latest").get("epoch").textValue());
     String timestamp = copier.copySubtree(topPath, mapping.getTopNames(), "latest");
     // Only a page of the feed has a cursor.
-    JsonNode page = client.get("/v1/feed", Map.of("from", timestamp, "path", topPath, "limit", 1));
+    FeedPage page =
+        FeedPage.parse(
+            client.get(
+                "/v1/feed",
+                Map.of("from", timestamp, "path", topPath, "limit", 1),
+                InputStream::readAllBytes));
     commitBatch(schema, applier, page, applyPage(page, applier, null), timestamp);
     needsCopy = false;
     log.accept("copied the snapshot at timestamp " + timestamp);
@@ -193,20 +200,20 @@ public final class Mirror {
       Schema schema, JsonClient client, FeedPages pages, EventApplier applier, Schema.State state)
       throws IOException, SQLException, InterruptedException {
     String timestamp = state.timestamp();
-    JsonNode page;
+    FeedPage page;
     do {
-      List<JsonNode> batch = new ArrayList<>();
+      List<FeedPage> batch = new ArrayList<>();
       do {
         page = pages.takePage();
         batch.add(page);
       } while (batch.size() < MAX_PAGES_PER_TRANSACTION && pages.hasQueuedPage());
       checkNoErasureIsMissed(schema, client, timestamp, state.epoch());
-      JsonNode lastEvent = null;
-      for (JsonNode each : batch) {
+      Event lastEvent = null;
+      for (FeedPage each : batch) {
         lastEvent = applyPage(each, applier, lastEvent);
       }
       timestamp = commitBatch(schema, applier, page, lastEvent, timestamp);
-    } while (isFollowing || page.get("hasMore").booleanValue());
+    } while (isFollowing || page.position().hasMore());
   }
 
   /**
@@ -242,10 +249,10 @@ public final class Mirror {
   }
 
   /** Returns the last event of {@code page}, or else {@code lastEvent}. */
-  private static @Nullable JsonNode applyPage(
-      JsonNode page, EventApplier applier, @Nullable JsonNode lastEvent)
+  private static @Nullable Event applyPage(
+      FeedPage page, EventApplier applier, @Nullable Event lastEvent)
       throws IOException, SQLException {
-    for (JsonNode event : page.get("events")) {
+    for (Event event : page.events()) {
       applier.applyEvent(event);
       lastEvent = event;
     }
@@ -256,17 +263,14 @@ public final class Mirror {
   private String commitBatch(
       Schema schema,
       EventApplier applier,
-      JsonNode lastPage,
-      @Nullable JsonNode lastEvent,
+      FeedPage lastPage,
+      @Nullable Event lastEvent,
       String previousTimestamp)
       throws IOException, SQLException, InterruptedException {
-    String timestamp =
-        lastEvent == null ? previousTimestamp : lastEvent.get("timestamp").textValue();
+    String timestamp = lastEvent == null ? previousTimestamp : lastEvent.timestamp();
     applier.finishBatch(timestamp);
     schema.commitState(
-        lastPage.get("cursor").textValue(),
-        timestamp,
-        lastEvent == null ? null : lastEvent.get("time").textValue());
+        lastPage.position().cursor(), timestamp, lastEvent == null ? null : lastEvent.time());
     if (!lastProblem.isEmpty() && !needsCopy) {
       log.accept("following the feed again");
     }

@@ -22,7 +22,20 @@ import org.jspecify.annotations.Nullable;
 record RowWriter(Database database, Row.ConversionListener listener) {
   private record NewRow(Position position, Row row) {}
 
+  /** None of the links exists. */
   void insertLinks(Map<String, @Nullable String> parentsById) throws SQLException {
+    if (!parentsById.isEmpty()) {
+      CopyWriter copy = database.beginCopy(database.getLinksTable(), List.of("id", "parent_id"));
+      for (Map.Entry<String, @Nullable String> link : parentsById.entrySet()) {
+        copy.beginRow(link.getKey());
+        copy.appendCell(link.getValue());
+        copy.endRow();
+      }
+      copy.finish();
+    }
+  }
+
+  void ensureLinks(Map<String, @Nullable String> parentsById) throws SQLException {
     if (!parentsById.isEmpty()) {
       database.execute(
           "INSERT INTO %s SELECT * FROM unnest(?, ?) ON CONFLICT DO NOTHING"
@@ -120,24 +133,27 @@ record RowWriter(Database database, Row.ConversionListener listener) {
     }
     loadAncestors(table, rows, knownParents);
     int valueCount = table.listValueColumns().size();
-    StringBuilder text = new StringBuilder();
+    CopyWriter copy =
+        database.beginCopy(
+            database.qualifyName(table.name()),
+            table.listSqlColumns().stream().map(Table.SqlColumn::name).toList());
     for (NewRow row : rows) {
       Position position = row.position;
-      text.append(position.id());
-      appendCell(text, position.parent());
-      appendCell(text, position.name());
+      copy.beginRow(position.id());
+      copy.appendCell(position.parent());
+      copy.appendCell(position.name());
       for (Table.Placeholder placeholder : table.placeholders()) {
         String id = findAncestor(position, placeholder.depth(), knownParents);
         String name = position.names().get(placeholder.depth() - 1);
-        appendCell(text, name.startsWith("(") && name.equals("(" + id + ")") ? null : name);
-        appendCell(text, id);
+        copy.appendCell(name.startsWith("(") && name.equals("(" + id + ")") ? null : name);
+        copy.appendCell(id);
       }
       for (int index = 0; index < valueCount; index++) {
-        appendCell(text, row.row.getCell(index));
+        copy.appendCell(row.row.getCell(index));
       }
-      text.append('\n');
+      copy.endRow();
     }
-    database.copyRows(table, text.toString());
+    copy.finish();
   }
 
   /** Adds the links up to the first placeholder to {@code knownParents}, with a query a level. */
@@ -181,30 +197,6 @@ record RowWriter(Database database, Row.ConversionListener listener) {
       id = knownParents.get(id);
     }
     return id;
-  }
-
-  /** Appends a separator and {@code cell} in the text format of COPY. */
-  private static void appendCell(StringBuilder text, @Nullable String cell) {
-    text.append('\t');
-    if (cell == null) {
-      text.append("\\N");
-      return;
-    }
-    int start = 0;
-    for (int index = 0; index < cell.length(); index++) {
-      char character = cell.charAt(index);
-      if (character == '\\' || character == '\t' || character == '\n' || character == '\r') {
-        text.append(cell, start, index).append('\\');
-        text.append(
-            character == '\t' ? 't' : character == '\n' ? 'n' : character == '\r' ? 'r' : '\\');
-        start = index + 1;
-      }
-    }
-    if (start == 0) {
-      text.append(cell);
-    } else {
-      text.append(cell, start, cell.length());
-    }
   }
 
   void deleteSubtrees(List<Table> tables, Collection<String> topIds) throws SQLException {

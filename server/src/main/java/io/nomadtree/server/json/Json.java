@@ -37,10 +37,25 @@ public final class Json {
           .disable(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES)
           .build();
 
+  private static final ObjectReader PART_READER =
+      MAPPER.reader().without(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
+
   private Json() {}
 
   public static JsonNode parse(byte[] text) throws IOException {
     return MAPPER.readTree(text);
+  }
+
+  /** Returns a parser for {@link #readValue}, of a text that has no duplicate keys. */
+  public static JsonParser createParser(byte[] text) throws IOException {
+    return MAPPER
+        .createParser(text)
+        .disable(StreamReadFeature.STRICT_DUPLICATE_DETECTION.mappedFeature());
+  }
+
+  /** Reads the value that begins at the current token, as {@link #parse} does. */
+  public static JsonNode readValue(JsonParser parser) throws IOException {
+    return PART_READER.readTree(parser);
   }
 
   /** Returns {@code value} on one line. */
@@ -121,7 +136,6 @@ public final class Json {
       throws IOException {
     ObjectWriter writer =
         MAPPER.writer().with(JsonWriteFeature.ESCAPE_NON_ASCII).withRootValueSeparator("");
-    ObjectReader reader = MAPPER.reader().without(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
     ObjectNode members = createObject();
     try (JsonParser parser = MAPPER.createParser(input);
         JsonGenerator generator =
@@ -131,7 +145,7 @@ public final class Json {
       }
       for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
         if (parser.nextToken() != JsonToken.START_ARRAY || !name.equals(key)) {
-          members.set(name, reader.<JsonNode>readTree(parser));
+          members.set(name, readValue(parser));
           continue;
         }
         int depth = parser.getParsingContext().getNestingDepth();

@@ -1,0 +1,130 @@
+package io.nomadtree.mirror;
+
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.databind.JsonNode;
+import io.nomadtree.server.json.Json;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What the mirror uses of one page of the feed. */
+record FeedPage(Position position, List<Event> events) {
+  record Position(String cursor, boolean hasMore) {}
+
+  record Event(String timestamp, String time, List<Effect> effects) {}
+
+  /**
+   * One write of a commit.
+   *
+   * @param node the node that it creates or changes
+   * @param names those of {@code path}, or empty if that is null
+   * @param operand the fields of an insert, or the value, delta or reference of a field's write
+   */
+  record Effect(
+      String kind,
+      int operationIndex,
+      String node,
+      @Nullable String path,
+      List<String> names,
+      @Nullable String previousPath,
+      @Nullable String parent,
+      @Nullable String name,
+      String field,
+      @Nullable JsonNode operand) {}
+
+  static FeedPage parse(byte[] text) throws IOException {
+    List<Event> events = new ArrayList<>();
+    try (JsonParser parser = Json.createParser(text)) {
+      parser.nextToken();
+      for (String key; (key = moveToValue(parser)) != null; parser.skipChildren()) {
+        while (key.equals("events") && parser.nextToken() == JsonToken.START_OBJECT) {
+          events.add(parseEvent(parser));
+        }
+      }
+    }
+    return new FeedPage(parsePosition(text), events);
+  }
+
+  /** Both keys precede the events, so the next request need not wait until those are parsed. */
+  static Position parsePosition(byte[] text) throws IOException {
+    String cursor = null;
+    Boolean hasMore = null;
+    try (JsonParser parser = Json.createParser(text)) {
+      parser.nextToken();
+      while (cursor == null || hasMore == null) {
+        switch (moveToValue(parser)) {
+          case "cursor" -> cursor = parser.getText();
+          case "hasMore" -> hasMore = parser.getBooleanValue();
+          case null -> throw new IOException("a page of the feed lacks cursor or hasMore");
+          default -> parser.skipChildren();
+        }
+      }
+    }
+    return new Position(cursor, hasMore);
+  }
+
+  private static Event parseEvent(JsonParser parser) throws IOException {
+    String timestamp = "";
+    String time = "";
+    List<Effect> effects = new ArrayList<>();
+    for (String key; (key = moveToValue(parser)) != null; ) {
+      switch (key) {
+        case "timestamp" -> timestamp = parser.getText();
+        case "time" -> time = parser.getText();
+        case "effects" -> {
+          while (parser.nextToken() == JsonToken.START_OBJECT) {
+            effects.add(parseEffect(parser));
+          }
+        }
+        default -> parser.skipChildren();
+      }
+    }
+    return new Event(timestamp, time, effects);
+  }
+
+  private static Effect parseEffect(JsonParser parser) throws IOException {
+    String kind = "";
+    int operationIndex = 0;
+    String node = "";
+    String path = null;
+    String previousPath = null;
+    String parent = null;
+    String name = null;
+    String field = "";
+    JsonNode operand = null;
+    for (String key; (key = moveToValue(parser)) != null; ) {
+      switch (key) {
+        case "op" -> kind = parser.getText();
+        case "operationIndex" -> operationIndex = parser.getIntValue();
+        case "id", "node" -> node = parser.getText();
+        case "path" -> path = parser.getValueAsString();
+        case "previousPath" -> previousPath = parser.getValueAsString();
+        case "parent" -> parent = parser.getValueAsString();
+        case "name" -> name = parser.getValueAsString();
+        case "field" -> field = parser.getText();
+        case "fields", "value", "delta" -> operand = Json.readValue(parser);
+        case "target" -> operand = Json.createObject().set("ref", Json.readValue(parser));
+        default -> parser.skipChildren();
+      }
+    }
+    List<String> names = path == null ? List.of() : splitPath(path);
+    return new Effect(
+        kind, operationIndex, node, path, names, previousPath, parent, name, field, operand);
+  }
+
+  /** Returns the key of the next member of the open object, or null at its end. */
+  private static @Nullable String moveToValue(JsonParser parser) throws IOException {
+    String key = parser.nextFieldName();
+    if (key != null) {
+      parser.nextToken();
+    }
+    return key;
+  }
+
+  private static List<String> splitPath(String path) {
+    return path.equals("/") ? List.of() : Arrays.asList(path.substring(1).split("/", -1));
+  }
+}
