@@ -98,6 +98,7 @@ the [manual](../README.md#documentation) describes today's. [bugs/](bugs) has th
 
 - [The device store and its local view](device-store.md)
 - [The TypeScript SDK's store](typescript-store.md)
+- [The TypeScript store on SQLite](typescript-sqlite.md)
 - [A full disk and a damaged replica on a device](full-and-damaged-stores.md)
 - [Queries on a device](queries.md)
 - [Weak links, proxies and passing failures](weak-links.md)

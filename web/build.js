@@ -2,7 +2,8 @@
  * Bundles the web pages into dist/, which mirrors the URL space of a node. server/pom.xml packs
  * that directory into the server's jar, and the class WebAssets serves what assets.json lists.
  *
- * A site's src/main.tsx becomes main.js and main.css, and its public/ is copied. Its optional
+ * A site's src/main.tsx becomes main.js and main.css, and its public/ and `packageFiles` are copied.
+ * Its optional
  * src/service-worker.js gets the constants FILES and VERSION, which describe the other files.
  */
 import { Buffer } from "node:buffer";
@@ -10,11 +11,12 @@ import { createHash } from "node:crypto";
 import { existsSync, mkdirSync, readdirSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { basename, dirname, extname, join } from "node:path";
 import process from "node:process";
+import { fileURLToPath } from "node:url";
 import { gzipSync } from "node:zlib";
 import { buildSync } from "esbuild";
 
 const SITES = [
-  { directory: "app", urlPath: "/app/" },
+  { directory: "app", urlPath: "/app/", packageFiles: ["@sqlite.org/sqlite-wasm/sqlite3.wasm"] },
   { directory: "console", urlPath: "/" },
 ];
 
@@ -24,6 +26,7 @@ const CONTENT_TYPES = {
   ".js": "text/javascript; charset=utf-8",
   ".png": "image/png",
   ".svg": "image/svg+xml",
+  ".wasm": "application/wasm",
   ".webmanifest": "application/manifest+json",
 };
 
@@ -41,11 +44,15 @@ function getRelativeUrl({ name }) {
   return name === "index.html" ? "" : name;
 }
 
-function buildSite(directory) {
+function buildSite({ directory, packageFiles = [] }) {
   const files = readdirSync(join(directory, "public")).map((name) => ({
     name,
     contents: readFileSync(join(directory, "public", name)),
   }));
+  for (const specifier of packageFiles) {
+    const path = fileURLToPath(import.meta.resolve(specifier));
+    files.push({ name: basename(path), contents: readFileSync(path) });
+  }
   files.push(...bundleModule(join(directory, "src/main.tsx")));
   const serviceWorker = join(directory, "src/service-worker.js");
   if (existsSync(serviceWorker)) {
@@ -77,7 +84,7 @@ function writeAsset(urlPath, file) {
 
 process.chdir(import.meta.dirname);
 rmSync("dist", { recursive: true, force: true });
-const assets = SITES.flatMap(({ directory, urlPath }) =>
-  buildSite(directory).map((file) => writeAsset(urlPath, file)),
+const assets = SITES.flatMap((site) =>
+  buildSite(site).map((file) => writeAsset(site.urlPath, file)),
 );
 writeFileSync("dist/assets.json", JSON.stringify(assets));

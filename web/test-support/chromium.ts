@@ -46,8 +46,10 @@ export async function openPageWithModule(
     bundle: true,
     write: false,
     globalName: name,
+    define: { "import.meta.url": JSON.stringify(`${nodeUrl}/app/`) },
   });
   const page = await context.newPage();
+  // SQLite fetches its WebAssembly module relative to the script, and the node serves the app's.
   await page.goto(`${nodeUrl}/health`);
   await page.addScriptTag({ content: outputFiles[0]?.text });
   return page;

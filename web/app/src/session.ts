@@ -1,6 +1,7 @@
 /** Who is signed in. A real app would get its tokens from an identity provider. */
 import { Device, parseSubject } from "@nomadtree/sdk";
 import { IndexedDbStorage } from "@nomadtree/sdk/browser";
+import initSqlite from "@sqlite.org/sqlite-wasm";
 import { waitForItems, writeItem } from "./durable-items.js";
 import { recordNotices } from "./notices.js";
 
@@ -149,8 +150,10 @@ export async function openSession(): Promise<Session | undefined> {
   return { repName, device };
 }
 
+let sqlite: ReturnType<typeof initSqlite> | undefined;
+
 async function openDevice(repName: string): Promise<Device> {
-  const storage = await IndexedDbStorage.open(repName);
+  const storage = await IndexedDbStorage.open(repName, { sqlite: await (sqlite ??= initSqlite()) });
   // A notice must be on disk before the refusal that it replaces is deleted.
   const write = storage.write.bind(storage);
   storage.write = (...parameters) => waitForItems().then(() => write(...parameters));

@@ -1,8 +1,12 @@
 /** The entry point `@nomadtree/sdk/browser`: a storage in IndexedDB. */
+import type { Sqlite3Static } from "@sqlite.org/sqlite-wasm";
 import { NomadtreeError } from "./model/errors.js";
 import { IndexedDbCache } from "./store/browser/indexed-db-cache.js";
+import { readBlob } from "./store/browser/page-segment.js";
+import { PagedReplicaFiles } from "./store/browser/paged-replica-files.js";
 import { RecordDatabase } from "./store/browser/record-database.js";
 import { isOutOfSpace, RESERVE_NAME, SpaceReserve } from "./store/space-reserve.js";
+import type { ReplicaFiles } from "./store/sqlite/replica-files.js";
 import type { Batch, Cache, Precondition, Storage, WriteOptions } from "./store/storage.js";
 import { runWithTabLock } from "./sync/tab-lock.js";
 
@@ -10,6 +14,14 @@ import { runWithTabLock } from "./sync/tab-lock.js";
 const MIN_COMPACTED_RECORD_COUNT = 16;
 const COMPACTION_TIMEOUT_MILLIS = 2000;
 const COMPACTION_POLL_MILLIS = 100;
+
+export interface IndexedDbOptions {
+  /**
+   * The result of `sqlite3InitModule()` from `@sqlite.org/sqlite-wasm`. With it, the replica is read
+   * from disk. Without it, each tab loads the whole replica into memory.
+   */
+  readonly sqlite?: { readonly capi: object; readonly oo1: object; readonly wasm: object };
+}
 
 /**
  * An IndexedDB database that all tabs and workers of an origin can share. Web Locks order their
@@ -22,7 +34,10 @@ export class IndexedDbStorage implements Storage {
   readonly #reserve: SpaceReserve;
   readonly #records: RecordDatabase;
 
-  private constructor(name: string) {
+  private constructor(
+    name: string,
+    private readonly sqlite: Sqlite3Static | undefined,
+  ) {
     this.#name = `nomadtree/${name}`;
     this.#channel = new BroadcastChannel(this.#name);
     this.#records = new RecordDatabase(this.#name);
@@ -30,14 +45,17 @@ export class IndexedDbStorage implements Storage {
   }
 
   /** Opens or creates the storage called `name`. */
-  static async open(name: string): Promise<IndexedDbStorage> {
+  static async open(name: string, options: IndexedDbOptions = {}): Promise<IndexedDbStorage> {
     if (!("locks" in navigator)) {
       throw new NomadtreeError(
         "STORE_FAILED",
         `store "${name}" needs the Web Locks API, which only pages on https or localhost have`,
       );
     }
-    const storage = new IndexedDbStorage(name);
+    if (options.sqlite) {
+      checkBlobReads(name);
+    }
+    const storage = new IndexedDbStorage(name, options.sqlite as Sqlite3Static | undefined);
     await storage.#records.connect();
     await storage.#reserve.tryRefill();
     return storage;
@@ -70,13 +88,42 @@ export class IndexedDbStorage implements Storage {
   }
 
   getCache(name: string): Cache {
-    // Only Chromium has this property. Safari's private windows cannot store blobs.
-    const cache = this.#reserve.limitWrites(this.#createCache(name, "userAgentData" in navigator));
-    return { ...cache, write: (values) => this.#runCompacting(() => cache.write(values)) };
+    const cache = this.#createDownloadCache(name);
+    return {
+      ...this.#reserve.limitWrites(cache),
+      write: (values) => this.#runDownload(() => cache.write(values)),
+    };
+  }
+
+  getReplicaFiles(name: string): ReplicaFiles | undefined {
+    const cache = this.#createDownloadCache(name);
+    return (
+      this.sqlite &&
+      new PagedReplicaFiles(this.sqlite, {
+        ...this.getCache(name),
+        listKeys: () => cache.listKeys(),
+        readBlobs: (firstKey, endKey) => cache.readBlobs(firstKey, endKey),
+        writeBlobs: (values) => this.#runDownload(() => cache.writeBlobs(values)),
+      })
+    );
+  }
+
+  /** The records had the key of the replica's pages. */
+  async eraseDeleted(): Promise<void> {
+    await this.tryPurgeFiles();
   }
 
   tryPurgeFiles(): Promise<boolean> {
     return this.#records.tryReplaceKey((write) => this.#reserve.runWrite(write));
+  }
+
+  #runDownload(write: () => Promise<void>): Promise<void> {
+    return this.#runCompacting(() => this.#reserve.runDownload(write));
+  }
+
+  #createDownloadCache(name: string): IndexedDbCache {
+    // Only Chromium has this property. Safari's private windows cannot store blobs.
+    return this.#createCache(name, "userAgentData" in navigator);
   }
 
   #createCache(name: string, storesBlobs = false): IndexedDbCache {
@@ -149,5 +196,19 @@ export class IndexedDbStorage implements Storage {
   async close(): Promise<void> {
     this.#channel.close();
     await this.#records.close();
+  }
+}
+
+/** Otherwise each replica would count as unreadable, and be downloaded again at every sync. */
+function checkBlobReads(name: string): void {
+  try {
+    readBlob(new Blob(["probe"]));
+  } catch (cause) {
+    throw new NomadtreeError(
+      "STORE_FAILED",
+      `the option sqlite of store "${name}" needs XMLHttpRequest, which a service worker lacks, ` +
+        "and blob: in the connect-src of a Content-Security-Policy",
+      { cause },
+    );
   }
 }

@@ -66,7 +66,7 @@ export class Device {
     this.#attachments = new DeviceAttachments(local, this.#synchronizer);
   }
 
-  /** Opens a device that owns `storage`, and loads its replica into memory. */
+  /** Opens a device that owns `storage`. */
   static async open(storage: Storage, options: ClientOptions): Promise<Device> {
     const local = new LocalState(storage);
     try {

@@ -23,6 +23,8 @@ import {
 } from "./store/replaced-file-erasure.js";
 import { readReplacedRecords, tryDeleteExtracts } from "./store/replaced-files.js";
 import { isOutOfSpace, RESERVE_NAME, SpaceReserve } from "./store/space-reserve.js";
+import { NativeReplicaFiles } from "./store/sqlite/native-replica-files.js";
+import type { ReplicaFiles } from "./store/sqlite/replica-files.js";
 import { WriteInDoubtError } from "./store/storage-errors.js";
 import type {
   Batch,
@@ -120,6 +122,10 @@ export class DirectoryStorage extends LocalLocks implements Storage {
 
   getCache(name: string): Cache {
     return this.#reserve.limitWrites(new DirectoryCache(join(this.directory, name)));
+  }
+
+  getReplicaFiles(name: string): ReplicaFiles {
+    return new NativeReplicaFiles(new DirectoryCache(join(this.directory, name)), this.#reserve);
   }
 
   writeCopy(key: string, value: Uint8Array): Promise<void> {

@@ -64,7 +64,7 @@ test("after an erasure, no file has a value or the key that has encrypted it", a
   await commitTransaction(office, (tx) => tx.set(acme, "phone", found));
   expect(await sync()).toEqual(["refused"]);
   await setPhone(late);
-  const seeds = await (await openPage()).evaluate(() => sdk.listKeySeeds());
+  const seeds = await (await openPage()).evaluate((name) => sdk.listKeySeeds(name), path);
   const formerKeys = seeds.map((seed) => Buffer.from(seed));
   expect(new Set((await listCopies(formerKeys)).map(({ length }) => length))).toEqual(new Set([2]));
 

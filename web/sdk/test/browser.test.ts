@@ -11,6 +11,7 @@ import {
   commitTransaction,
   createTree,
   insertRandomNodes,
+  listNodes,
   readField,
   syncDevice,
 } from "./fixtures.js";
@@ -84,6 +85,70 @@ test("two tabs share one outbox, and each sees the other's work", async () => {
   }
   await syncDevice(tree.office);
   expect(readField(tree.office, tree.acme, "total")).toBe("40");
+});
+
+test("a tab follows the downloads of another, whose former pages are deleted", async () => {
+  const tree = await createTree();
+  const { office, bolt, path } = tree;
+  await commitTransaction(office, (tx) => insertRandomNodes(tx, bolt, 600, 1500));
+  const [syncing, following] = [await openTab(tree), await openTab(tree)];
+  await syncing.sync();
+  const measureValues = () => syncing.page.evaluate((name) => sdk.measureReplicaValues(name), path);
+  const countBytes = async () => (await measureValues()).reduce((sum, [, size]) => sum + size, 0);
+  const formerByteCount = await countBytes();
+
+  for (let round = 0; round < 24; round++) {
+    await commitTransaction(office, (tx) => {
+      const children = tx.snapshot.getChildren(bolt);
+      children.slice(0, round === 20 ? 450 : 3).forEach(({ id }) => tx.delete(id));
+      children.slice(-3).forEach(({ id }) => tx.set(id, "text", `round ${round}`));
+      tx.add(tree.acme, "total", 1);
+    });
+    await syncing.sync();
+  }
+
+  await expect.poll(() => following.tab.evaluate(({ total }) => total)).toBe("24");
+  for (const { tab } of [syncing, following, await openTab(tree)]) {
+    const texts = await tab.evaluate(
+      ({ device }, id) =>
+        device.read((reader) => reader.getChildren(id).map((node) => node.getText("text"))),
+      bolt,
+    );
+    expect(texts).toEqual(
+      listNodes(office, bolt)
+        .slice(1)
+        .map((node) => node.getText("text")),
+    );
+  }
+  expect((await measureValues()).length).toBeLessThan(20);
+  expect(await countBytes()).toBeLessThan(formerByteCount / 2);
+});
+
+test("saves with a damaged replica, and downloads that again", async () => {
+  const tree = await createTree();
+  await commitTransaction(tree.office, (tx) => insertRandomNodes(tx, tree.bolt, 300));
+  const earlier = await openTab(tree);
+  await earlier.sync();
+  await earlier.page.evaluate((name) => sdk.corruptReplicaPages(name), tree.path);
+  await earlier.page.close();
+  const module = new URL("page-module.ts", import.meta.url);
+  const page = await openPageWithModule(context, urls[0], module, "sdk");
+  onTestFinished(() => page.close());
+  const device = await page.evaluateHandle(
+    async ([name, options]) => sdk.Device.open(await sdk.openStorage(name), options),
+    [tree.path, cluster] as const,
+  );
+  const countChildren = () =>
+    device.evaluate(
+      (opened, id) => opened.read((reader) => reader.getChildren(id).length),
+      tree.bolt,
+    );
+
+  await expect(countChildren()).rejects.toThrow(/cannot read the replica: .*wrong checksum/);
+
+  await device.evaluate((opened, id) => opened.transact((tx) => tx.insert(id, "new")), tree.bolt);
+  expect(await device.evaluate((opened) => opened.sync())).toMatchObject({ isComplete: true });
+  expect(await countChildren()).toBe(301);
 });
 
 test("a tab without a token gets the subject that saved last, in any tab", async () => {
@@ -396,10 +461,17 @@ test.for(["resetCache", "a revocation"])(
     await commitTransaction(tree.office, (tx) => tx.set(tree.bolt, "terms", secret));
     const subject = `ana${tree.path}`;
     const token = await issueToken(cluster, subject, "--write", tree.path);
-    const { tab, sync } = await openTab(tree, urls[0], token);
+    const { page, tab, sync } = await openTab(tree, urls[0], token);
     await sync();
-    const listFiles = () =>
-      listFilesWithText(join(profileDirectory, "Default", "IndexedDB"), secret);
+    // The pages are encrypted with a key in the records, which this one encrypts.
+    const [seed = []] = await page.evaluate((name) => sdk.listKeySeeds(name), tree.path);
+    const listFiles = async () => {
+      const directory = join(profileDirectory, "Default", "IndexedDB");
+      const searches = [secret, Buffer.from(seed)].map((text) =>
+        listFilesWithText(directory, text),
+      );
+      return (await Promise.all(searches)).flat();
+    };
     expect(await listFiles()).not.toEqual([]);
 
     if (cause === "resetCache") {

@@ -1,12 +1,19 @@
 /** What the browser tests call inside a page. */
+import initSqlite from "@sqlite.org/sqlite-wasm";
 import { deleteDB, openDB } from "idb";
 import { IndexedDbStorage } from "../src/browser.js";
 import { Device, type ClientOptions, type NodeId } from "../src/index.js";
 
-export { IndexedDbStorage };
+export { Device, IndexedDbStorage };
+
+let sqlite: ReturnType<typeof initSqlite> | undefined;
+
+export async function openStorage(storeName: string): Promise<IndexedDbStorage> {
+  return IndexedDbStorage.open(storeName, { sqlite: await (sqlite ??= initSqlite()) });
+}
 
 export async function openTab(storeName: string, options: ClientOptions, account: NodeId) {
-  const storage = await IndexedDbStorage.open(storeName);
+  const storage = await openStorage(storeName);
   const device = await Device.open(storage, options);
   const tab = {
     device,
@@ -45,11 +52,11 @@ export async function writePlainRecords(storeName: string, records: Record<strin
   }
 }
 
-/** Returns the first bytes of the seed of each key of the origin. */
-export async function listKeySeeds(): Promise<number[][]> {
+/** Returns the first bytes of the seed of each key of a store. */
+export async function listKeySeeds(storeName: string): Promise<number[][]> {
   const seeds = [];
   for (const { name = "" } of await indexedDB.databases()) {
-    if (name.startsWith("nomadtree-key-")) {
+    if (name.startsWith("nomadtree-key-") && name.endsWith(`/${storeName}`)) {
       const database = await openDB(name);
       seeds.push([...((await database.get("values", "0")) as Uint8Array).subarray(0, 32)]);
       database.close();
@@ -83,6 +90,34 @@ export function failAfterSteps(count: number): void {
   wrapMethod(IDBDatabase.prototype, "transaction");
   wrapMethod(IDBFactory.prototype, "open");
   wrapMethod(IDBFactory.prototype, "deleteDatabase");
+}
+
+/** Returns the size of each value in the cache of a store's replica, by its key. */
+export async function measureReplicaValues(storeName: string): Promise<[string, number][]> {
+  const database = await openDB(`nomadtree-replica/nomadtree/${storeName}`);
+  const [keys, values] = await Promise.all([
+    database.getAllKeys("values"),
+    database.getAll("values"),
+  ]);
+  database.close();
+  return keys.map((key, index) => [key as string, (values[index] as Blob).size]);
+}
+
+/** Changes one byte in each page of a store's replica but the first five. */
+export async function corruptReplicaPages(storeName: string): Promise<void> {
+  const database = await openDB(`nomadtree-replica/nomadtree/${storeName}`);
+  for (const key of (await database.getAllKeys("values")) as string[]) {
+    if (key.includes("/segment/")) {
+      const bytes = new Uint8Array(
+        await ((await database.get("values", key)) as Blob).arrayBuffer(),
+      );
+      const damaged = bytes.map((byte, index) =>
+        index > 41_000 && index % 8212 === 100 ? ~byte : byte,
+      );
+      await database.put("values", new Blob([damaged]), key);
+    }
+  }
+  database.close();
 }
 
 const FILLER = "filler";

@@ -5,7 +5,8 @@ import { join } from "node:path";
 import { expect, onTestFinished, test, vi, type TestContext } from "vitest";
 import { DirectoryStorage } from "../src/node.js";
 import { ignoreStoreFailure } from "../src/store/device-store.js";
-import { DirectoryCache } from "../src/store/directory-cache.js";
+import { NativeReplicaFiles } from "../src/store/sqlite/native-replica-files.js";
+import { ResultCode, SqliteError } from "../src/store/sqlite/sql-database.js";
 import {
   commitTransaction,
   createTree,
@@ -130,8 +131,8 @@ test.each(["save", "sync"])(
     await (await openRep({}, await DirectoryStorage.open(directory))).close();
     const reopenDevice = async () => openDevice({}, await DirectoryStorage.open(directory));
     const spy = vi
-      .spyOn(DirectoryCache.prototype, "readRange")
-      .mockRejectedValue(Object.assign(new Error("i/o error"), { code: "EIO" }));
+      .spyOn(NativeReplicaFiles.prototype, "open")
+      .mockRejectedValue(new SqliteError("disk I/O error", ResultCode.IOERR_READ));
     const rep = await reopenDevice();
     await rep.transact((tx) => tx.add(acme, "total", 5));
     if (action === "sync") {

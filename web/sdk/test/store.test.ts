@@ -223,13 +223,13 @@ test.each<[string, (storage: MemoryStorage, key: string) => unknown]>([
 );
 
 test("refuses a store of a newer format, and leaves it unchanged", async () => {
-  const records = new Map([["state", Uint8Array.of(8, 4)]]);
+  const records = new Map([["state", Uint8Array.of(8, 5)]]);
 
   await expect(openDevice({}, new MemoryStorage(records))).rejects.toThrow(
-    /format version 4; this SDK reads versions 1 to 3/,
+    /format version 5; this SDK reads versions 1 to 4/,
   );
 
-  expect(records).toEqual(new Map([["state", Uint8Array.of(8, 4)]]));
+  expect(records).toEqual(new Map([["state", Uint8Array.of(8, 5)]]));
 });
 
 type EncodedRecords = Record<string, string>;

@@ -9,13 +9,15 @@ import { PackedStrings } from "./packed-strings.js";
 /** Fewer children are sorted for each query. */
 const MIN_INDEXED_CHILD_COUNT = 256;
 const MAX_INDEX_COUNT = 16;
-/** Opening a store checks each child that has changed since the indexes were stored. */
-const MAX_UNSTORED_CHANGE_COUNT = 1000;
+/** The first query checks each child that has changed since the indexes were stored. */
+const MAX_UNSTORED_CHANGE_COUNT = 200;
 
 interface Registration {
   readonly parent: NodeId;
   readonly fields: readonly string[];
   index: ChildIndex;
+  /** What has changed in the replica, and not yet in `index`. */
+  changedIds?: Set<NodeId> | "all" | undefined;
 }
 
 /** The indexes of a replica's large nodes. The first query that needs one builds it. */
@@ -35,7 +37,7 @@ export class ChildIndexes {
   /** @param fields as from `listIndexFields` */
   getIndex(parent: NodeId, fields: readonly string[]): ChildIndex {
     const known = this.#registrations.get(formatName(parent, fields));
-    const index = known?.index ?? this.#buildIndex(parent, fields);
+    const index = known ? this.#refreshIndex(known) : this.#buildIndex(parent, fields);
     if (known || index.entryCount >= MIN_INDEXED_CHILD_COUNT) {
       this.#register({ parent, fields, index });
       this.#unstoredChangeCount += known ? 0 : Infinity;
@@ -43,28 +45,27 @@ export class ChildIndexes {
     return index;
   }
 
-  /** Follows the downloads that changed `changedIds`. */
+  /** Records the downloads that changed `changedIds`. It reads no node. */
   update(changedIds: ChangedIds): void {
-    const ids =
-      changedIds === "all" || this.#registrations.size === 0 ? undefined : new Set(changedIds);
-    for (const registration of this.#registrations.values()) {
-      const { parent, fields, index } = registration;
-      if (!ids) {
-        registration.index = this.#buildIndex(parent, fields);
-      } else if (ids.has(parent)) {
-        const children = [...ids]
-          .flatMap((id) => this.replica.findNode(id) ?? [])
-          .filter((node) => node.parent === parent);
-        const entries = createEntries(children, fields);
-        // Most downloads change only other fields, such as a price.
-        const isUnchanged =
-          this.replica.countChildren(parent) === index.entryCount &&
-          entries.every((entry) => index.hasEntry(entry));
-        registration.index = isUnchanged ? index : index.replace(ids, entries);
-        this.#unstoredChangeCount += children.length;
-      }
-      this.#unstoredChangeCount += registration.index === index ? 0 : Infinity;
+    if (this.#registrations.size === 0) {
+      return;
     }
+    const ids = changedIds === "all" ? "all" : new Set(changedIds);
+    for (const registration of this.#registrations.values()) {
+      const former = registration.changedIds ?? [];
+      if (ids === "all" || former === "all") {
+        registration.changedIds = "all";
+      } else if (ids.has(registration.parent)) {
+        registration.changedIds = new Set([...former, ...ids]);
+      }
+    }
+    // A store lists only the last changes.
+    this.#unstoredChangeCount += ids === "all" ? Infinity : ids.size;
+  }
+
+  /** Applies the recorded changes, so that no query has to. */
+  refresh(): void {
+    this.#registrations.forEach((registration) => this.#refreshIndex(registration));
   }
 
   /** Adds indexes that are older than the replica. The caller then calls `update`. */
@@ -78,7 +79,7 @@ export class ChildIndexes {
     }
   }
 
-  /** Returns the `StoredIndex` messages, and counts them as stored. */
+  /** Returns the `StoredIndex` messages, and counts them as stored. It follows `refresh`. */
   exportMessages() {
     this.#unstoredChangeCount = 0;
     return [...this.#registrations.values()].map(({ parent, fields, index }) => ({
@@ -92,6 +93,26 @@ export class ChildIndexes {
   /** Records that the stored form is gone. */
   markUnstored(): void {
     this.#unstoredChangeCount += this.#registrations.size > 0 ? Infinity : 0;
+  }
+
+  #refreshIndex(registration: Registration): ChildIndex {
+    const { parent, fields, index, changedIds } = registration;
+    if (changedIds === "all") {
+      registration.index = this.#buildIndex(parent, fields);
+    } else if (changedIds) {
+      const children = [...changedIds]
+        .flatMap((id) => this.replica.findNode(id) ?? [])
+        .filter((node) => node.parent === parent);
+      const entries = createEntries(children, fields);
+      // Most downloads change only other fields, such as a price.
+      const isUnchanged =
+        this.replica.countChildren(parent) === index.entryCount &&
+        entries.every((entry) => index.hasEntry(entry));
+      registration.index = isUnchanged ? index : index.replace(changedIds, entries);
+    }
+    registration.changedIds = undefined;
+    this.#unstoredChangeCount += registration.index === index ? 0 : Infinity;
+    return registration.index;
   }
 
   #register(registration: Registration): void {

@@ -1,14 +1,22 @@
 import { dequal } from "dequal";
+import type { ChunkLog } from "../generated/nomadtree/web/store_pb.js";
 import { toTimestamp, type NodeId } from "../model/ids.js";
 import { Scope } from "../model/scope.js";
 import type { SubjectSelection } from "../model/token-subject.js";
 import type { Commit, ResolvedRefusal, Verdict } from "../model/transaction.js";
 import { DeviceStore, ignoreStoreFailure, UNKNOWN_SEQUENCE } from "../store/device-store.js";
 import { LocalLocks } from "../store/local-locks.js";
-import { clearLog, discardStagedChunks, replayChunks } from "../store/replica-log.js";
-import { Replica, uniteChangedIds, type ChangedIds } from "../store/replica.js";
+import { MemoryReplica } from "../store/memory-replica.js";
+import { clearLog, discardStagedChunks } from "../store/replica-log.js";
+import { loadReplica, needsMigration, rewriteReplica } from "../store/replica-store.js";
+import {
+  uniteChangedIds,
+  type ChangedIds,
+  type LoadedReplica,
+  type Replica,
+} from "../store/replica.js";
 import type { Storage } from "../store/storage.js";
-import { readIndexes, replayLog, writeIndexes } from "../store/stored-indexes.js";
+import { writeIndexes } from "../store/stored-indexes.js";
 import { listStoreNames, openSubjectStore, recordLastSubject } from "../store/subject-stores.js";
 import { LocalView } from "../view/local-view.js";
 import { OverlayReader } from "../view/tree-reader.js";
@@ -55,7 +63,7 @@ export class LocalState {
   );
   store: DeviceStore;
   outbox: Outbox;
-  replica = new Replica();
+  #replica: Replica = new MemoryReplica();
   /** Built on first use, so that a sync with many verdict frames replays the outbox once. */
   #view: LocalView | undefined;
   /** The subject of the last token that had one, or empty. */
@@ -63,8 +71,11 @@ export class LocalState {
   #tokenNumber = 0;
   /** The stores whose replaced files have been read. A bad sector can take seconds to fail. */
   readonly #recoveredStoreNames = new Set<string>();
-  #unreadableGeneration: bigint | undefined;
+  /** The log whose replica has failed. A later version of its file can be readable. */
+  #unreadableLog: ChunkLog | undefined;
   #isLoaded = false;
+  /** Whether the replica differs from the store, although the state has not changed. */
+  #isReloadDue = false;
   #isCatchUpQueued = false;
   #isIndexWriteQueued = false;
   #isClosed = false;
@@ -75,14 +86,34 @@ export class LocalState {
     storage.setWriteListener?.(() => this.#queueCatchUp());
   }
 
-  /** Whether `replica` is empty although the store has chunks and a scope. */
+  get replica(): Replica {
+    return this.#replica;
+  }
+
+  /** Closes the former replica, unless it is the same. */
+  setReplica(replica: Replica): void {
+    if (replica !== this.#replica) {
+      this.#replica.close?.();
+      this.#replica = replica;
+      this.#view = undefined;
+    }
+  }
+
+  /** Whether `replica` is empty although the store has a replica and a scope. */
   get isReplicaUnreadable(): boolean {
-    return this.store.chunkLog.generation === this.#unreadableGeneration;
+    return this.#isUnreadable(this.store.chunkLog);
   }
 
   getView(): LocalView {
-    this.#view ??= this.#buildView();
-    return this.#view;
+    this.#dropFailedReplica();
+    try {
+      this.#view ??= this.#buildView();
+    } catch (error) {
+      if (!this.replica.hasFailed) {
+        throw error;
+      }
+    }
+    return this.#view && !this.replica.hasFailed ? this.#view : this.getView();
   }
 
   read<T>(query: Query<T>, dependencies?: Set<NodeId>): T {
@@ -91,6 +122,7 @@ export class LocalState {
       return query(reader);
     } finally {
       reader.close();
+      this.#dropFailedReplica();
       this.#queueIndexWrite();
     }
   }
@@ -130,9 +162,27 @@ export class LocalState {
 
   /** Removes the replica, and its bytes from the files. The caller is inside `runExclusive`. */
   async eraseReplica(): Promise<void> {
+    // Windows cannot delete an open file.
+    this.setReplica(new MemoryReplica());
+    this.#isReloadDue = true;
     await clearReplica(this.store);
-    this.replica = new Replica();
+    this.#isReloadDue = false;
     this.publishRebuild("cacheReset", "all");
+  }
+
+  /** As the function `rewriteReplica`. The caller is inside `runExclusive`. */
+  rewriteReplica(): Promise<void> {
+    return rewriteReplica(this.store, this.replica, (replica) => this.setReplica(replica));
+  }
+
+  /** Checks a part of the replica, and drops a damaged one. The caller is inside `runExclusive`. */
+  async verifyReplica(): Promise<void> {
+    try {
+      this.replica.verifyNextNodes?.();
+    } catch (error) {
+      ignoreStoreFailure(error);
+    }
+    await this.#catchUp();
   }
 
   /**
@@ -173,7 +223,25 @@ export class LocalState {
   async close(): Promise<void> {
     if (!this.#isClosed) {
       this.#isClosed = true;
-      await this.#queue.runLocked(STATE_LOCK, () => this.storage.close());
+      await this.#queue.runLocked(STATE_LOCK, () => {
+        this.replica.close?.();
+        return this.storage.close();
+      });
+    }
+  }
+
+  #isUnreadable({ generation, fileVersion }: ChunkLog): boolean {
+    const unreadable = this.#unreadableLog;
+    return generation === unreadable?.generation && fileVersion === unreadable.fileVersion;
+  }
+
+  /** Continues with an empty replica after a failed read, so that saves still work. */
+  #dropFailedReplica(): void {
+    if (this.replica.hasFailed) {
+      this.#unreadableLog = this.store.chunkLog;
+      this.setReplica(new MemoryReplica());
+      this.#isReloadDue = true;
+      this.#queueCatchUp();
     }
   }
 
@@ -198,10 +266,64 @@ export class LocalState {
   async #catchUp(): Promise<void> {
     const wasLoaded = this.#isLoaded;
     const store = await this.#loadStore();
-    if (store.isSameRevision(this.store)) {
+    this.#dropFailedReplica();
+    const needsReload = this.#isReloadDue || this.replica.isOutdated;
+    if (store.isSameRevision(this.store) && !needsReload) {
       return;
     }
     const isSameSubject = store.name === this.store.name;
+    const isContinued = isSameSubject && !this.#isReloadDue;
+    const former = this.replica;
+    // It comes first, because it can write the state of an interrupted download.
+    const loaded: LoadedReplica = this.#isUnreadable(store.chunkLog)
+      ? { apply: () => "unreadable" }
+      : await loadReplica(store, former, isContinued ? this.store.chunkLog : undefined);
+    const { outbox, verdicts } = await this.#loadOutbox(store, wasLoaded && isSameSubject).catch(
+      (error: unknown) => {
+        loaded.cancel?.();
+        throw error;
+      },
+    );
+
+    const result = loaded.apply();
+    if (result === "unreadable") {
+      // The failure can be temporary, so the replica stays until a whole download replaces it.
+      if (store.state.cursor.length > 0 || !this.#isUnreadable(store.chunkLog)) {
+        await discardStagedChunks(store, { cursor: EMPTY, resumeToken: EMPTY });
+      }
+      this.#unreadableLog = store.chunkLog;
+    } else if (result === "lost") {
+      // A damaged replica can be downloaded again, and must not block the outbox.
+      this.setReplica(new MemoryReplica());
+      this.#isReloadDue = true;
+      await clearReplica(store);
+    }
+    const isSameScope = isSameSubject && dequal(store.state.scope, this.store.state.scope);
+    const hasFailed = needsReload && typeof result === "string";
+    const { replica, changedIds } =
+      typeof result === "string"
+        ? { replica: new MemoryReplica(), changedIds: "all" as const }
+        : result;
+    this.setReplica(replica);
+    this.#isReloadDue = false;
+    this.store = store;
+    this.outbox = outbox;
+    const cause = !isSameSubject ? "subjectChanged" : hasFailed ? "cacheReset" : "otherTab";
+    this.publishRebuild(cause, isSameScope ? changedIds : "all", verdicts);
+    if (!isContinued || !wasLoaded) {
+      await this.#tryMigrateReplica();
+    }
+  }
+
+  /** Without enough space, the replica stays in memory until the next open. */
+  async #tryMigrateReplica(): Promise<void> {
+    if (needsMigration(this.store) && !this.isReplicaUnreadable) {
+      await this.rewriteReplica().catch(ignoreStoreFailure);
+    }
+  }
+
+  /** @param isKnown whether `store` is a later revision of the one that this device shows */
+  async #loadOutbox(store: DeviceStore, isKnown: boolean) {
     // The lost write can be that of any subject.
     for (const name of this.storage.hasLostLastWrite ? await listStoreNames(this.storage) : []) {
       if (name !== store.name) {
@@ -210,7 +332,7 @@ export class LocalState {
     }
     const outbox = await loadRepairedOutbox(store, this.storage.hasLostLastWrite ?? false);
     this.storage.hasLostLastWrite &&= false;
-    if (!wasLoaded || !isSameSubject) {
+    if (!isKnown) {
       await store.addMissingChecksums(outbox.lastSequence).catch(ignoreStoreFailure);
     }
     if (store.state.unverifiedSequence === UNKNOWN_SEQUENCE) {
@@ -218,36 +340,7 @@ export class LocalState {
       const state = { cursor: EMPTY, resumeToken: EMPTY, unverifiedSequence: outbox.lastSequence };
       await discardStagedChunks(store, state).catch(ignoreStoreFailure);
     }
-    const verdicts = wasLoaded && isSameSubject ? await this.#readNewVerdicts(store, outbox) : [];
-    const log = store.chunkLog;
-    const isSameLog = isSameSubject && log.generation === this.store.chunkLog.generation;
-    const firstIndex = isSameLog ? this.store.chunkLog.appliedEndIndex : log.firstIndex;
-    const [chunks, indexes] = await Promise.all([
-      store.readChunks(firstIndex, log.appliedEndIndex),
-      isSameLog ? undefined : readIndexes(store),
-    ]);
-
-    const replica = isSameLog ? this.replica : new Replica();
-    const changedIds =
-      typeof chunks === "string"
-        ? undefined
-        : indexes
-          ? replayLog(store, replica, chunks, indexes)
-          : replayChunks(replica, chunks);
-    if (chunks === "unreadable") {
-      // The failure can be temporary, so the chunks stay until a whole download replaces them.
-      await discardStagedChunks(store, { cursor: EMPTY, resumeToken: EMPTY });
-      this.#unreadableGeneration = log.generation;
-    } else if (changedIds === undefined) {
-      // A damaged replica can be downloaded again, and must not block the outbox.
-      await clearReplica(store);
-    }
-    const isSameScope = isSameLog && dequal(store.state.scope, this.store.state.scope);
-    this.replica = changedIds ? replica : new Replica();
-    this.store = store;
-    this.outbox = outbox;
-    const cause = isSameSubject ? "otherTab" : "subjectChanged";
-    this.publishRebuild(cause, changedIds && isSameScope ? changedIds : "all", verdicts);
+    return { outbox, verdicts: isKnown ? await this.#readNewVerdicts(store, outbox) : [] };
   }
 
   async #loadStore(): Promise<DeviceStore> {

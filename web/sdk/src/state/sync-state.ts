@@ -18,6 +18,7 @@ import { listLatestAttempts } from "../retry/refusals.js";
 import { ignoreStoreFailure } from "../store/device-store.js";
 import type { DecidedEntry, OutboxEntry } from "../store/outbox-entry.js";
 import * as replicaLog from "../store/replica-log.js";
+import { commitDownload } from "../store/replica-store.js";
 import { isOutOfSpace } from "../store/space-reserve.js";
 import { writeIndexes } from "../store/stored-indexes.js";
 import { encodeTransactionId } from "../wire/value-codec.js";
@@ -73,6 +74,11 @@ export class SyncState {
   /** Whether the watermark covers every verdict, and nothing has to be resent. */
   get areVerdictsCovered(): boolean {
     return this.local.outbox.uncovered.length === 0 && this.local.store.state.resendSequence === 0n;
+  }
+
+  /** Makes the next download replace the replica if the part that it checks is damaged. */
+  verifyReplica(): Promise<void> {
+    return this.#runExclusive(() => this.local.verifyReplica());
   }
 
   /** Keeps the current key if a transaction has picked one meanwhile. */
@@ -209,17 +215,17 @@ export class SyncState {
    */
   tryPurgeFiles(homeKey: bigint, erasureRevision: bigint): Promise<boolean> {
     return this.#runOnStore(homeKey, async () => {
-      const { store, replica, storage } = this.local;
+      const { store, storage } = this.local;
       if (await storage.hasPendingErasure?.()) {
         return false;
       }
-      await replicaLog.rewriteLog(store, replica);
+      await this.local.rewriteReplica();
       await this.local.outbox.attachments.deleteErased();
       if (!(await store.tryPurgeFiles())) {
         return false;
       }
       await store.write({ state: { erasureRevision } });
-      await writeIndexes(store, replica);
+      await writeIndexes(store, this.local.replica);
       return true;
     });
   }
@@ -279,16 +285,15 @@ export class SyncState {
       const isSameScope = dequal(store.state.scope, end.scope);
       const state = advanceState(store.state, outbox, end);
       await this.#writeDownload(
-        replicaLog.commitDownload(store, replica, chunks, state, (patch) => {
-          const changedIds = replica.applyPatch(patch);
+        commitDownload(store, replica, chunks, state, (committed, changedIds) => {
+          this.local.setReplica(committed);
           outbox.dropCovered();
           this.local.publishRebuild("downloadApplied", isSameScope ? changedIds : "all");
         }),
       );
-      // Both only free space, and run again after the next download.
+      // It only frees space, and runs again after the next download.
       await outbox.deleteExpired(end.backupHorizon).catch(ignoreStoreFailure);
-      await replicaLog.compactLog(store, replica).catch(ignoreStoreFailure);
-      await writeIndexes(store, replica);
+      await writeIndexes(store, this.local.replica);
     });
   }
 
@@ -306,7 +311,7 @@ export class SyncState {
       ) {
         return false;
       }
-      if (store.chunkLog.endIndex > store.chunkLog.firstIndex) {
+      if (store.chunkLog.endIndex > store.chunkLog.firstIndex || store.chunkLog.fileVersion > 0) {
         await this.local.eraseReplica();
       }
       return true;

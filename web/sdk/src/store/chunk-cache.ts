@@ -5,14 +5,20 @@ import type { Cache, Storage } from "./storage.js";
 const DIGEST_BYTES = 32;
 /** It follows the keys of all chunks, so `retainRange` deletes it too. */
 const INDEX_KEY = "indexes";
+/** The keys of the replica's SQLite files follow it. */
+const END_KEY = "j";
+
+/** @param storeName empty for the first subject's store */
+export function formatCacheName(storeName: string): string {
+  return storeName === "" ? "replica" : `replica-${storeName}`;
+}
 
 /** The chunk records and the index record of one store in a `Cache`, each after its SHA-256. */
 export class ChunkCache {
   private constructor(private readonly cache: Cache) {}
 
-  /** @param storeName empty for the first subject's store */
   static find(storage: Storage, storeName: string): ChunkCache | undefined {
-    const cache = storage.getCache?.(storeName === "" ? "replica" : `replica-${storeName}`);
+    const cache = storage.getCache?.(formatCacheName(storeName));
     return cache && new ChunkCache(cache);
   }
 
@@ -29,19 +35,19 @@ export class ChunkCache {
 
   /** Returns undefined if the record is missing or damaged. */
   async readIndexRecord(): Promise<Uint8Array | undefined> {
-    return (await this.#readRange(INDEX_KEY, "~"))[0];
+    return (await this.#readRange(INDEX_KEY, END_KEY))[0];
   }
 
   /** Replaces the record. If that fails, the former one is gone too. */
   async writeIndexRecord(record: Uint8Array): Promise<void> {
-    await this.cache.deleteRange(INDEX_KEY, "~");
+    await this.cache.deleteRange(INDEX_KEY, END_KEY);
     await this.#write([[INDEX_KEY, record]]);
   }
 
   /** Deletes all other records, including those that a crash or a failed write has left. */
   async retainRange(firstIndex: bigint, endIndex: bigint): Promise<void> {
     await this.cache.deleteRange("", formatKey(firstIndex));
-    await this.cache.deleteRange(formatKey(endIndex), "~");
+    await this.cache.deleteRange(formatKey(endIndex), END_KEY);
   }
 
   erase(): Promise<void> {

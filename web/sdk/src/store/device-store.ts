@@ -13,14 +13,16 @@ import { NomadtreeError } from "../model/errors.js";
 import { drawKey, formatKey, type TransactionId } from "../model/ids.js";
 import { encodeTransactionId } from "../wire/value-codec.js";
 import { addChecksum, decodeIntact } from "./checksums.js";
-import { ChunkCache } from "./chunk-cache.js";
+import { ChunkCache, formatCacheName } from "./chunk-cache.js";
 import { EntryRecords } from "./entry-records.js";
 import { isDecided, type OutboxEntry } from "./outbox-entry.js";
 import { isOutOfSpace } from "./space-reserve.js";
+import type { ReplicaFiles } from "./sqlite/replica-files.js";
 import { callStorage, ignoreUnreadable, isUnreadable } from "./storage-errors.js";
 import type { Batch, Storage, WriteOptions } from "./storage.js";
 
-export const FORMAT_VERSION = 3;
+export const FORMAT_VERSION = 4;
+const FIRST_CHECKSUM_VERSION = 3;
 /** The `unverifiedSequence` of a store without checksums, until its outbox is loaded. */
 export const UNKNOWN_SEQUENCE = 2n ** 64n - 1n;
 const CHECKSUM_BATCH_SIZE = 256;
@@ -69,6 +71,7 @@ export class DeviceStore {
   #revision = 0n;
   #firstCachedIndex = 0n;
   readonly cache: ChunkCache | undefined;
+  readonly files: ReplicaFiles | undefined;
 
   /** @param name empty for the first subject's store */
   constructor(
@@ -76,6 +79,7 @@ export class DeviceStore {
     readonly name = "",
   ) {
     this.cache = ChunkCache.find(storage, name);
+    this.files = storage.getReplicaFiles?.(formatCacheName(name));
     this.#entryRecords = new EntryRecords(storage, this.#getKey(""));
   }
 
@@ -348,14 +352,15 @@ export class DeviceStore {
       );
     }
     this.state = device ?? this.state;
-    if (formatVersion < FORMAT_VERSION) {
+    if (formatVersion < FIRST_CHECKSUM_VERSION) {
       this.state.unverifiedSequence = UNKNOWN_SEQUENCE;
     }
     this.chunkLog = chunkLog ?? this.chunkLog;
     this.#firstCachedIndex = formatVersion === 1 ? this.chunkLog.endIndex : firstCachedIndex;
     this.#revision = revision;
     this.outboxEnd = outboxEnd;
-    this.#storedIdentity = formatVersion === FORMAT_VERSION ? getIdentity(this.state) : undefined;
+    this.#storedIdentity =
+      formatVersion >= FIRST_CHECKSUM_VERSION ? getIdentity(this.state) : undefined;
     if (this.state.homeKey === 0n && this.storage.hasLostLastWrite) {
       // The server finds the verdict of a recovered transaction only under its home key.
       this.state = { ...this.state, homeKey: (await this.#readIdentityCopy())?.homeKey ?? 0n };

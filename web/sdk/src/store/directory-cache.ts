@@ -1,11 +1,17 @@
 import { mkdir, open, readdir, rm, writeFile } from "node:fs/promises";
 import { dirname, join } from "node:path";
 import { readWholeFile } from "./file-reads.js";
-import type { ListableCache } from "./space-reserve.js";
+import { NodeSqlite } from "./node/node-sqlite.js";
+import type { DatabaseDirectory } from "./sqlite/native-replica-files.js";
+import type { SqlDatabase } from "./sqlite/sql-database.js";
 
 /** A directory with one file for each value. Deleting one needs no space, unlike in LevelDB. */
-export class DirectoryCache implements ListableCache {
+export class DirectoryCache implements DatabaseDirectory {
   constructor(private readonly directory: string) {}
+
+  openDatabase(name: string): SqlDatabase {
+    return new NodeSqlite(join(this.directory, name));
+  }
 
   async listKeys(): Promise<string[]> {
     try {

@@ -1,7 +1,7 @@
 /**
- * The durable form of a replica: a log of the downloaded chunks, decompressed for a fast start. A
- * download costs one record for each chunk instead of one for each node, and becomes the replica's
- * with a single write of the log's bounds. See journal/typescript-store.md.
+ * The log of downloaded chunks. It holds a download until that is complete. Without SQLite it is
+ * also the durable form of the replica: a download then costs one record for each chunk, and becomes
+ * the replica's with a single write of the log's bounds. See journal/typescript-store.md.
  */
 import { create, fromBinary } from "@bufbuild/protobuf";
 import { decompress } from "fzstd";
@@ -16,21 +16,52 @@ import { describeError, NomadtreeError } from "../model/errors.js";
 import { drawKey } from "../model/ids.js";
 import { decodeChanges, encodeNodes, type Changes } from "../wire/changes-codec.js";
 import type { DeviceStore } from "./device-store.js";
-import { uniteChangedIds, type ChangedIds, type Replica, type ReplicaPatch } from "./replica.js";
+import { MemoryReplica } from "./memory-replica.js";
+import { uniteChangedIds, type ChangedIds, type LoadedReplica, type Replica } from "./replica.js";
+import { readIndexes } from "./stored-indexes.js";
 
 /** What a record costs beyond its content, so that many tiny downloads are compacted too. */
 const RECORD_OVERHEAD_BYTES = 4096;
 const MIN_COMPACTED_DELTA_BYTES = 256n << 10n;
-const NODES_PER_COMPACTED_CHUNK = 4096;
+/** The staged chunks that are in memory at a time. */
+const READ_CHUNK_COUNT = 16n;
 
 type StateChange = Partial<DeviceState>;
+
+/** As `loadReplica`, for a log without a file. `known` is the log of `former`, if it is earlier. */
+export async function loadLog(
+  store: DeviceStore,
+  former: MemoryReplica | undefined,
+  known: ChunkLog | undefined,
+): Promise<LoadedReplica> {
+  const log = store.chunkLog;
+  const current = known && former;
+  const firstIndex = current ? known.appliedEndIndex : log.firstIndex;
+  const [records, stored] = await Promise.all([
+    store.readChunks(firstIndex, log.appliedEndIndex),
+    current ? undefined : readIndexes(store),
+  ]);
+  return {
+    apply: () => {
+      if (typeof records === "string") {
+        return records;
+      }
+      const replica = current ?? new MemoryReplica();
+      const indexedCount = stored ? Number(stored.appliedEndIndex - firstIndex) : 0;
+      const isIntact = replayChunks(replica, records.slice(0, indexedCount)) !== undefined;
+      replica.indexes.restore(stored?.indexes ?? []);
+      const changedIds = isIntact && replayChunks(replica, records.slice(indexedCount));
+      return changedIds ? { replica, changedIds: current ? changedIds : "all" } : "lost";
+    },
+  };
+}
 
 /**
  * Applies consecutive downloads of the log to `replica`, and returns the nodes that changed. If a
  * record is damaged it returns undefined, and the caller must discard the replica.
  */
-export function replayChunks(
-  replica: Replica,
+function replayChunks(
+  replica: MemoryReplica,
   records: readonly Uint8Array[],
 ): ChangedIds | undefined {
   const downloads: Changes[][] = [];
@@ -68,31 +99,51 @@ export function discardStagedChunks(store: DeviceStore, state: StateChange): Pro
   return store.write({ state, chunkLog });
 }
 
-/**
- * Makes the staged chunks and `lastContents` durable as one download, and passes the patch of
- * `replica` to `applyPatch`. No read can run between the new state and that call.
- */
-export async function commitDownload(
+/** Returns a function that yields the staged chunks, and then the compressed `lastContents`. */
+export function openDownload(
   store: DeviceStore,
-  replica: Replica,
+  lastContents: readonly Uint8Array[],
+): () => AsyncGenerator<Changes> {
+  const { appliedEndIndex, endIndex } = store.chunkLog;
+  return async function* () {
+    for (let index = appliedEndIndex; index < endIndex; index += READ_CHUNK_COUNT) {
+      const nextIndex = index + READ_CHUNK_COUNT < endIndex ? index + READ_CHUNK_COUNT : endIndex;
+      for (const chunk of await readStagedChunks(store, index, nextIndex)) {
+        yield decodeChunk(chunk);
+      }
+    }
+    for (const content of lastContents) {
+      yield decodeChunk(create(StoredChunkSchema, { content, isCompressed: true }));
+    }
+  };
+}
+
+/** As `commitDownload`, for a log without a file. */
+export async function appendDownload(
+  store: DeviceStore,
+  replica: MemoryReplica,
   lastContents: readonly Uint8Array[],
   state: StateChange,
-  applyPatch: (patch: ReplicaPatch) => void,
+  onCommit: (changedIds: ChangedIds) => void,
 ): Promise<void> {
   const log = store.chunkLog;
   const newChunks = createChunks(log, lastContents.map(decompressChunk));
-  const staged = await store.readChunks(log.appliedEndIndex, log.endIndex);
-  if (typeof staged === "string") {
-    throw new NomadtreeError("INTERNAL", "a staged download chunk is missing");
-  }
-  const chunks = [...staged.map(parseRecord), ...newChunks];
+  const chunks = [
+    ...(await readStagedChunks(store, log.appliedEndIndex, log.endIndex)),
+    ...newChunks,
+  ];
   const patch = replica.createPatch(chunks.map(decodeChunk), store.state.cursor.length === 0);
   const endIndex = log.endIndex + BigInt(newChunks.length);
   const deltaBytes = log.deltaBytes + countBytes(chunks);
   const chunkLog = patch.clearsReplica
     ? createLog(log.appliedEndIndex, chunks)
     : { ...log, appliedEndIndex: endIndex, endIndex, deltaBytes };
-  await store.write({ state, chunkLog, newChunks, onCommit: () => applyPatch(patch) });
+  await store.write({
+    state,
+    chunkLog,
+    newChunks,
+    onCommit: () => onCommit(replica.applyPatch(patch)),
+  });
 }
 
 export function clearLog(store: DeviceStore, state: StateChange): Promise<void> {
@@ -110,14 +161,17 @@ export async function compactLog(store: DeviceStore, replica: Replica): Promise<
 /** Replaces a log without staged chunks with the current nodes of `replica`. */
 export async function rewriteLog(store: DeviceStore, replica: Replica): Promise<void> {
   const log = store.chunkLog;
-  const nodes = replica.listNodes();
-  const contents = [];
-  for (let index = 0; index < nodes.length; index += NODES_PER_COMPACTED_CHUNK) {
-    contents.push(encodeNodes(nodes.slice(index, index + NODES_PER_COMPACTED_CHUNK)));
-  }
-  const newChunks = createChunks(log, contents);
+  const newChunks = createChunks(log, Array.from(replica.listNodePages(), encodeNodes));
   await store.write({ chunkLog: createLog(log.endIndex, newChunks), newChunks });
   replica.indexes.markUnstored();
+}
+
+async function readStagedChunks(store: DeviceStore, firstIndex: bigint, endIndex: bigint) {
+  const records = await store.readChunks(firstIndex, endIndex);
+  if (typeof records === "string") {
+    throw new NomadtreeError("INTERNAL", "a staged download chunk is missing");
+  }
+  return records.map(parseRecord);
 }
 
 function createLog(firstIndex: bigint, chunks: readonly StoredChunk[]): ChunkLog {

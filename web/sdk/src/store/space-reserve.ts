@@ -1,3 +1,4 @@
+import { SqliteError } from "./sqlite/sql-database.js";
 import type { Cache, WriteOptions } from "./storage.js";
 
 /** The name of the cache that holds a storage's reserve. */
@@ -34,6 +35,7 @@ export function isOutOfSpace(error: unknown): boolean {
   return (
     error instanceof Error &&
     (error.name === "QuotaExceededError" ||
+      (error instanceof SqliteError && error.isOutOfSpace) ||
       // LevelDB reports the system's error as text only.
       /no space left|quota exceeded|not enough space/i.test(error.message) ||
       isOutOfSpace(error.cause))
@@ -56,13 +58,16 @@ export class SpaceReserve {
   limitWrites(cache: Cache): Cache {
     return {
       readRange: (firstKey, endKey) => cache.readRange(firstKey, endKey),
-      write: (values) =>
-        this.#refill(OUTBOX_BLOCK_COUNT).then(() =>
-          this.#runReleasing(() => cache.write(values), OUTBOX_BLOCK_COUNT),
-        ),
+      write: (values) => this.runDownload(() => cache.write(values)),
       deleteRange: (firstKey, endKey) => cache.deleteRange(firstKey, endKey),
       erase: () => cache.erase().then(() => this.tryRefill()),
     };
+  }
+
+  /** As `runWrite`, for a write that fails unless it leaves the blocks of the outbox. */
+  async runDownload<T>(write: () => Promise<T>): Promise<T> {
+    await this.#refill(OUTBOX_BLOCK_COUNT);
+    return this.#runReleasing(write, OUTBOX_BLOCK_COUNT);
   }
 
   /** Runs `write`, and repeats it with more released space while it lacks space. */
@@ -78,9 +83,10 @@ export class SpaceReserve {
   }
 
   /** As `runWrite`, for opening the store, which frees as much space as it needs. */
-  async runOpen(open: () => Promise<void>): Promise<void> {
-    await this.#runReleasing(open, 0);
+  async runOpen<T>(open: () => Promise<T>): Promise<T> {
+    const result = await this.#runReleasing(open, 0);
     await this.#refill(OPEN_BLOCK_COUNT).catch(() => undefined);
+    return result;
   }
 
   async #runReleasing<T>(write: () => Promise<T>, keptBlockCount: number): Promise<T> {

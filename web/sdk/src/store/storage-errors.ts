@@ -24,12 +24,16 @@ export async function callStorage<T>(verb: string, action: () => Promise<T>): Pr
   try {
     return await action();
   } catch (cause) {
-    const reason =
-      cause instanceof Error && cause.name === "QuotaExceededError"
-        ? "the browser's storage quota is exceeded"
-        : describeError(cause);
-    throw new NomadtreeError("STORE_FAILED", `cannot ${verb} the store: ${reason}`, { cause });
+    throw createStoreError(verb, cause);
   }
+}
+
+export function createStoreError(verb: string, cause: unknown): NomadtreeError {
+  const reason =
+    cause instanceof Error && cause.name === "QuotaExceededError"
+      ? "the browser's storage quota is exceeded"
+      : describeError(cause);
+  return new NomadtreeError("STORE_FAILED", `cannot ${verb} the store: ${reason}`, { cause });
 }
 
 export function ignoreUnreadable(error: unknown): undefined {

@@ -1,3 +1,5 @@
+import type { ReplicaFiles } from "./sqlite/replica-files.js";
+
 /** A record that a write requires to be unchanged. An undefined `value` is an absent record. */
 export interface Precondition {
   readonly key: string;
@@ -74,6 +76,9 @@ export interface Storage {
 
   /** Returns the cache called `name`. Without this method, downloaded data is in the records. */
   getCache?(name: string): Cache;
+
+  /** Returns the SQLite files in the cache called `name`. Without them, the replica is in memory. */
+  getReplicaFiles?(name: string): ReplicaFiles | undefined;
 
   /** Stores a small value apart from the records, so that no single damage takes both. */
   writeCopy?(key: string, value: Uint8Array): Promise<void>;

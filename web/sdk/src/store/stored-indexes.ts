@@ -1,8 +1,7 @@
-/** Keeps the indexes of queries beside the chunk log, so that opening a store need not build them. */
+/** Keeps the indexes of queries beside the replica, so that opening a store need not build them. */
 import { create, fromBinary, toBinary } from "@bufbuild/protobuf";
 import { StoredIndexesSchema, type StoredIndexes } from "../generated/nomadtree/web/store_pb.js";
-import type { DeviceStore } from "./device-store.js";
-import { replayChunks } from "./replica-log.js";
+import { ignoreStoreFailure, type DeviceStore } from "./device-store.js";
 import type { Replica } from "./replica.js";
 
 /** Increment it when `foldText` or `foldSearchText` changes. */
@@ -20,33 +19,24 @@ export async function readIndexes(store: DeviceStore): Promise<StoredIndexes | u
   return isUsable ? stored : undefined;
 }
 
-/** As `replayChunks` for an empty `replica` and the whole log. It also restores `stored`. */
-export function replayLog(
-  store: DeviceStore,
-  replica: Replica,
-  records: readonly Uint8Array[],
-  stored: StoredIndexes,
-) {
-  const indexedCount = Number(stored.appliedEndIndex - store.chunkLog.firstIndex);
-  const laterIds =
-    replayChunks(replica, records.slice(0, indexedCount)) &&
-    replayChunks(replica, records.slice(indexedCount));
-  if (laterIds === undefined) {
-    return undefined;
-  }
-  replica.indexes.restore(stored.indexes);
-  replica.indexes.update(laterIds);
-  return "all";
-}
-
-/** Stores the indexes if that is due. It ignores a failure, since they can be built again. */
+/**
+ * Brings the indexes up to date, and stores them if that is due. It ignores a failure, since they
+ * can be built again.
+ */
 export async function writeIndexes(store: DeviceStore, replica: Replica): Promise<void> {
+  try {
+    replica.indexes.refresh();
+  } catch (error) {
+    ignoreStoreFailure(error);
+    return;
+  }
   if (store.cache && replica.indexes.isStoreDue) {
-    const { generation, appliedEndIndex } = store.chunkLog;
+    const { generation, appliedEndIndex, fileVersion } = store.chunkLog;
     const indexes = replica.indexes.exportMessages();
     const message = create(StoredIndexesSchema, {
       generation,
       appliedEndIndex,
+      fileVersion,
       indexes,
       foldingVersion: FOLDING_VERSION,
     });

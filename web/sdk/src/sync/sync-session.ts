@@ -52,6 +52,7 @@ export class SyncSession {
   /** The transaction whose size was rejected. The session sends a placeholder for it. */
   #oversizedId: TransactionId | undefined;
   #hasSearchedLostEntries = false;
+  #hasVerifiedReplica = false;
 
   constructor(
     private readonly state: SyncState,
@@ -76,6 +77,10 @@ export class SyncSession {
   /** Sends one request, and returns whether the sync is complete. It needs the sync lock. */
   async sendNextRequest(call: Call): Promise<boolean> {
     await this.storeEstimate();
+    if (!this.isUploadOnly && !this.#hasVerifiedReplica) {
+      this.#hasVerifiedReplica = true;
+      await this.state.verifyReplica();
+    }
     const upload = await this.state.createUpload(
       this.#link.uploadBytes,
       call.token,

@@ -48,6 +48,12 @@ export function decodeChanges(chunk: Uint8Array): Changes {
   return changes;
 }
 
+/** @param bytes a serialized `Node` */
+export function decodeNode(bytes: Uint8Array): EncodedNode {
+  const { id, parent, name = "" } = new ChangesScanner(bytes).readHeader(NODE_TAGS, bytes.length);
+  return new EncodedNode(id, parent, name, bytes);
+}
+
 export function encodeNodes(nodes: readonly EncodedNode[]): Uint8Array {
   const writer = new BinaryWriter();
   nodes.forEach((node) => writer.uint32(NODE_TAG).bytes(node.serialize()));
@@ -58,8 +64,7 @@ class ChangesScanner extends Scanner {
   #lastParent: NodeId | undefined;
 
   /** Reads the ID, parent and name of an embedded message, and skips its other fields. */
-  readHeader(tags: typeof NODE_TAGS) {
-    const byteCount = this.uint32();
+  readHeader(tags: typeof NODE_TAGS, byteCount = this.uint32()) {
     const start = this.pos;
     let id, parent, name;
     while (this.pos < start + byteCount) {

@@ -7,7 +7,7 @@ import { NodeSchema } from "../../src/generated/nomadtree/v1/tree_pb.js";
 import { Decimal, ZERO_TIMESTAMP, type NodeId, type Value } from "../../src/index.js";
 import { parseTransactionId } from "../../src/model/ids.js";
 import { Scope } from "../../src/model/scope.js";
-import { Replica } from "../../src/store/replica.js";
+import { MemoryReplica } from "../../src/store/memory-replica.js";
 import { TransactionBuilder } from "../../src/transaction-builder.js";
 import { LocalView } from "../../src/view/local-view.js";
 import { TransactionDraft } from "../../src/view/transaction-draft.js";
@@ -46,7 +46,7 @@ function createView(): LocalView {
     const bytes = toBinary(NodeSchema, create(NodeSchema, { fields: entries }));
     return new EncodedNode(id, parent, name, bytes);
   });
-  const replica = new Replica();
+  const replica = new MemoryReplica();
   replica.applyPatch(replica.createPatch([{ nodes, removed: [], updates: [] }], true));
   return new LocalView(replica, Scope.ALL, ZERO_TIMESTAMP);
 }

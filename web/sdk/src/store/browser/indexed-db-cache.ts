@@ -1,5 +1,5 @@
 import { deleteDB, openDB, type IDBPObjectStore } from "idb";
-import type { ListableCache } from "../space-reserve.js";
+import { isOutOfSpace, type ListableCache } from "../space-reserve.js";
 
 const VALUES = "values";
 
@@ -29,13 +29,29 @@ export class IndexedDbCache implements ListableCache {
     return (await Promise.all((values as (Blob | Uint8Array)[]).map(readValue))).flat();
   }
 
-  async write(values: ReadonlyMap<string, Uint8Array>): Promise<void> {
-    // Structured cloning copies the whole buffer behind a view, and slice() trims it.
-    await this.#runTransaction((store) =>
-      [...values].map(([key, value]) =>
-        store.put(this.storesBlobs ? new Blob([value.slice()]) : value.slice(), key),
-      ),
-    );
+  /** As `BlobStore.readBlobs`. */
+  async readBlobs(firstKey: string, endKey: string): Promise<Map<string, Blob>> {
+    const range = IDBKeyRange.bound(firstKey, endKey, false, true);
+    const [keys, values] = (await this.#runTransaction((store) => [
+      store.getAllKeys(range),
+      store.getAll(range),
+    ])) as [string[], (Blob | Uint8Array<ArrayBuffer>)[]];
+    const blobs = values.map((value) => (value instanceof Blob ? value : new Blob([value])));
+    return new Map(blobs.map((blob, index) => [keys[index] ?? "", blob]));
+  }
+
+  write(values: ReadonlyMap<string, Uint8Array>): Promise<void> {
+    return this.#putValues(values, this.storesBlobs);
+  }
+
+  /** WebKit's private windows cannot store blobs, and have all values in memory anyway. */
+  writeBlobs(values: ReadonlyMap<string, Uint8Array>): Promise<void> {
+    return this.#putValues(values, true).catch((error: unknown) => {
+      if (this.storesBlobs || isOutOfSpace(error)) {
+        throw error;
+      }
+      return this.#putValues(values, false);
+    });
   }
 
   async deleteRange(firstKey: string, endKey: string): Promise<void> {
@@ -45,6 +61,15 @@ export class IndexedDbCache implements ListableCache {
 
   erase(): Promise<void> {
     return deleteDB(this.name);
+  }
+
+  async #putValues(values: ReadonlyMap<string, Uint8Array>, asBlobs: boolean): Promise<void> {
+    // Structured cloning copies the whole buffer behind a view, and slice() trims it.
+    await this.#runTransaction((store) =>
+      [...values].map(([key, value]) =>
+        store.put(asBlobs ? new Blob([value.slice()]) : value.slice(), key),
+      ),
+    );
   }
 
   async #runTransaction(sendRequests: (store: Values) => Promise<unknown>[]): Promise<unknown[]> {

@@ -3,6 +3,7 @@ import { dequal } from "dequal";
 import { openDB, type IDBPDatabase, type IDBPObjectStore } from "idb";
 import { isOutOfSpace } from "../space-reserve.js";
 import type { Batch, Precondition } from "../storage.js";
+import { decrypt, encrypt } from "./cipher.js";
 import { erasePlainRecords, RECORDS, takeOverPlainRecords } from "./plain-database.js";
 import { KEY_ID_BYTES, StoredKey } from "./stored-key.js";
 
@@ -246,7 +247,7 @@ export class RecordDatabase {
     for (const [name, value] of batch) {
       // Structured cloning copies the whole buffer behind a view, and slice() trims it.
       const stored =
-        value && (key ? concatBytes(hexToBytes(key.id), key.encrypt(value)) : value.slice());
+        value && (key ? concatBytes(hexToBytes(key.id), encrypt(key.key, value)) : value.slice());
       // After an exceeded quota, Chromium can leave a request without a result for ever.
       (stored ? store.put(stored, name) : store.delete(name)).catch(() => undefined);
     }
@@ -256,7 +257,7 @@ export class RecordDatabase {
   #decrypt(header: Header | undefined, value: Uint8Array): Uint8Array {
     const keyId = bytesToHex(value.subarray(0, KEY_ID_BYTES));
     const key = header && (this.#keys.get(keyId) ?? this.#keys.get(header.keyId));
-    return key ? key.decrypt(value.subarray(KEY_ID_BYTES)) : value;
+    return key ? decrypt(key.key, value.subarray(KEY_ID_BYTES)) : value;
   }
 }
 

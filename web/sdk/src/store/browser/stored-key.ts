@@ -1,13 +1,9 @@
-import { chacha20 } from "@noble/ciphers/chacha.js";
 import { sha256 } from "@noble/hashes/sha2.js";
 import { bytesToHex, concatBytes, randomBytes } from "@noble/hashes/utils.js";
 import { isUnreadable } from "../storage-errors.js";
 import { IndexedDbCache } from "./indexed-db-cache.js";
 
 export const KEY_ID_BYTES = 4;
-const NONCE_BYTES = 12;
-/** What `encrypt` adds to a value. */
-export const CIPHER_OVERHEAD_BYTES = NONCE_BYTES;
 /**
  * Chromium gives a value of over 64 KiB a file of its own, and deletes that with the value. The
  * file of a `Blob` would stay until the garbage collector has found each of its handles.
@@ -18,13 +14,13 @@ const COPY_NAMES = ["0", "1"];
 /**
  * A key whose destruction makes the values unreadable that a browser keeps in its files after their
  * deletion. It is the digest of a random seed, which a database of its own holds twice. It does not
- * protect against a reader of the current files, and it does not detect damage.
+ * protect against a reader of the current files.
  */
 export class StoredKey {
   private constructor(
     /** The first bytes of the digest of the key, in hexadecimal. */
     readonly id: string,
-    private readonly key: Uint8Array,
+    readonly key: Uint8Array,
   ) {}
 
   static async create(storageName: string): Promise<StoredKey> {
@@ -67,19 +63,6 @@ export class StoredKey {
   static #derive(seed: Uint8Array): StoredKey {
     const key = sha256(seed);
     return new StoredKey(bytesToHex(sha256(key).subarray(0, KEY_ID_BYTES)), key);
-  }
-
-  encrypt(value: Uint8Array): Uint8Array<ArrayBuffer> {
-    const result = new Uint8Array(NONCE_BYTES + value.length);
-    const nonce = crypto.getRandomValues(result.subarray(0, NONCE_BYTES));
-    chacha20(this.key, nonce, value, result.subarray(NONCE_BYTES));
-    return result;
-  }
-
-  decrypt(value: Uint8Array): Uint8Array {
-    return value.length < NONCE_BYTES
-      ? value
-      : chacha20(this.key, value.subarray(0, NONCE_BYTES), value.subarray(NONCE_BYTES));
   }
 }
 

@@ -28,6 +28,12 @@ final class WebAssets {
           + " connect-src 'self'; manifest-src 'self'; base-uri 'none'; form-action 'none';"
           + " frame-ancestors 'none'";
 
+  /** The example app compiles SQLite's WebAssembly module, and reads its pages from blobs. */
+  private static final String APP_SECURITY_POLICY =
+      CONTENT_SECURITY_POLICY
+          .replace("script-src 'self'", "script-src 'self' 'wasm-unsafe-eval'")
+          .replace("connect-src 'self'", "connect-src 'self' blob:");
+
   private static final Pattern ACCEPTS_GZIP =
       Pattern.compile("\\bgzip\\b(?!\\s*;\\s*q=0(\\.0*)?\\s*(,|$))");
 
@@ -64,7 +70,7 @@ final class WebAssets {
     String path = call.getPath();
     Asset asset = assetsByPath.get(path);
     if (asset != null) {
-      sendAsset(call, asset);
+      sendAsset(call, path, asset);
     } else if (assetsByPath.containsKey(path + "/")) {
       call.setStatus(308)
           .setResponseHeader(HttpHeaderNames.LOCATION, path + "/")
@@ -75,12 +81,14 @@ final class WebAssets {
     return true;
   }
 
-  private static void sendAsset(HttpCall call, Asset asset) {
+  private static void sendAsset(HttpCall call, String path, Asset asset) {
     call.setResponseHeader(HttpHeaderNames.CONTENT_TYPE, asset.contentType())
         .setResponseHeader(HttpHeaderNames.ETAG, asset.etag())
         .setResponseHeader(HttpHeaderNames.CACHE_CONTROL, "no-cache")
         .setResponseHeader(HttpHeaderNames.VARY, "Accept-Encoding")
-        .setResponseHeader("Content-Security-Policy", CONTENT_SECURITY_POLICY)
+        .setResponseHeader(
+            "Content-Security-Policy",
+            path.startsWith("/app/") ? APP_SECURITY_POLICY : CONTENT_SECURITY_POLICY)
         .setResponseHeader("X-Content-Type-Options", "nosniff")
         .setResponseHeader("Referrer-Policy", "no-referrer");
     if (asset.etag().equals(call.getHeader(HttpHeaderNames.IF_NONE_MATCH))) {

@@ -1,0 +1,161 @@
+/** A manager's store, with a generated download. It runs unchanged in Node.js and in a page. */
+import { create, toBinary } from "@bufbuild/protobuf";
+import { BinaryWriter } from "@bufbuild/protobuf/wire";
+import { concatBytes, randomBytes } from "@noble/hashes/utils.js";
+import { SyncEndSchema } from "../src/generated/nomadtree/v1/api_pb.js";
+import { ChangesSchema, NodeSchema } from "../src/generated/nomadtree/v1/tree_pb.js";
+import { Decimal, Device, type Storage } from "../src/index.js";
+import { LocalState } from "../src/state/local-state.js";
+import { SyncState } from "../src/state/sync-state.js";
+import { toTag } from "../src/wire/scanner.js";
+import { encodeValue } from "../src/wire/value-codec.js";
+
+export { openStorage } from "../test/page-module.js";
+
+/** A territory has 70 accounts with 129,360 lines. All share 100,000 prices. */
+const ACCOUNT_COUNT = 70;
+const INVOICE_COUNT = 88;
+const LINE_COUNT = 21;
+const PRICE_COUNT = 100_000;
+const ZSTD_BLOCK_BYTES = 128 << 10;
+const ROOT = new Uint8Array(20);
+const OPTIONS = { urls: ["http://127.0.0.1:1"], token: "" };
+
+const FIELDS = toBinary(
+  NodeSchema,
+  create(NodeSchema, {
+    validFrom: 1n,
+    fields: Object.entries({
+      description: "WHITE HANGING HEART T-LIGHT HOLDER",
+      quantity: Decimal.from(6),
+      price: Decimal.from("2.55"),
+      stockCode: "85123A",
+    }).map(([name, value]) => ({ name, value: encodeValue(value) })),
+  }),
+);
+
+/** Writes the nodes of one partition. As in an import, their IDs differ only in the ordinal. */
+class PartitionWriter {
+  readonly #writer = new BinaryWriter();
+  readonly #prefix = randomBytes(16);
+  #ordinal = 0;
+
+  addNode(parent: Uint8Array, name: string): Uint8Array {
+    const id = concatBytes(this.#prefix, new Uint8Array(4));
+    new DataView(id.buffer).setUint32(16, this.#ordinal++);
+    const { field } = NodeSchema;
+    this.#writer.uint32(toTag(ChangesSchema.field.nodes)).fork();
+    this.#writer.uint32(toTag(field.id)).bytes(id).uint32(toTag(field.parent)).bytes(parent);
+    this.#writer.uint32(toTag(field.name)).string(name).raw(FIELDS).join();
+    return id;
+  }
+
+  /** Returns the nodes since the last call, as a zstd frame of uncompressed blocks. */
+  takeChunk(): Uint8Array {
+    const content = this.#writer.finish();
+    const parts: Uint8Array[] = [Uint8Array.of(0x28, 0xb5, 0x2f, 0xfd, 0, 0x38)];
+    for (let start = 0; start < content.length; start += ZSTD_BLOCK_BYTES) {
+      const block = content.subarray(start, start + ZSTD_BLOCK_BYTES);
+      const header = (block.length << 3) | Number(start + block.length === content.length);
+      parts.push(Uint8Array.of(header, header >> 8, header >> 16), block);
+    }
+    return concatBytes(...parts);
+  }
+}
+
+function* generateChunks(territoryCount: number): Generator<Uint8Array> {
+  const top = new PartitionWriter();
+  const prices = top.addNode(ROOT, "prices");
+  for (let index = 0; index < PRICE_COUNT; index++) {
+    top.addNode(prices, `sku${index}`);
+    if (index % 2000 === 1999) {
+      yield top.takeChunk();
+    }
+  }
+  for (let territoryIndex = 0; territoryIndex < territoryCount; territoryIndex++) {
+    const territory = top.addNode(ROOT, `territory${territoryIndex}`);
+    yield top.takeChunk();
+    for (let accountIndex = 0; accountIndex < ACCOUNT_COUNT; accountIndex++) {
+      const partition = new PartitionWriter();
+      const account = partition.addNode(territory, `account${accountIndex}`);
+      for (let invoiceIndex = 0; invoiceIndex < INVOICE_COUNT; invoiceIndex++) {
+        const invoice = partition.addNode(account, `invoice${invoiceIndex}`);
+        for (let lineIndex = 0; lineIndex < LINE_COUNT; lineIndex++) {
+          partition.addNode(invoice, String(lineIndex));
+        }
+      }
+      yield partition.takeChunk();
+    }
+  }
+}
+
+async function timeMillis(action: () => unknown): Promise<number> {
+  const startMillis = performance.now();
+  await action();
+  return performance.now() - startMillis;
+}
+
+/** Stages and applies the download as a sync does, without a server. */
+export async function loadStore(storage: Storage, territoryCount: number) {
+  const local = new LocalState(storage);
+  const state = new SyncState(local, false);
+  const position = { homeKey: 0n, cursor: new Uint8Array(), resumeToken: new Uint8Array() };
+  const staging = await timeMillis(async () => {
+    const page = [];
+    for (const chunk of generateChunks(territoryCount)) {
+      if (page.push(chunk) === 16) {
+        await state.stageChunks(position, page.splice(0), position.resumeToken);
+      }
+    }
+    await state.stageChunks(position, page, position.resumeToken);
+  });
+  const end = create(SyncEndSchema, {
+    watermark: 1n,
+    cursor: Uint8Array.of(1),
+    scope: [{ path: "/" }],
+  });
+  const applying = await timeMillis(() => state.applyDownload(position, [], end));
+  await local.close();
+  return { "generate and stage": staging, apply: applying };
+}
+
+/** Opens the device, and lists the accounts of one territory. */
+export async function openStore(openStorage: () => Promise<Storage>) {
+  const startMillis = performance.now();
+  const device = await Device.open(await openStorage(), OPTIONS);
+  device.read((reader) => reader.getChildren("/territory0"));
+  return { device, millis: performance.now() - startMillis };
+}
+
+/** Reads all lines of 200 accounts, and places an order in each. Returns the median milliseconds. */
+export async function measureWork(device: Device, territoryCount: number) {
+  const getAccountPath = (index: number) =>
+    `/territory${index % territoryCount}/account${(index * 11) % ACCOUNT_COUNT}` as const;
+  const [accountMillis, orderMillis] = [[], []] as [number[], number[]];
+  for (let index = 0; index < 200; index++) {
+    const readAccount = () => {
+      const lines = device.read((reader) =>
+        reader
+          .getChildren(getAccountPath(index))
+          .flatMap(({ id, name }) => (name ? reader.getChildren(id) : [])),
+      );
+      if (lines.length !== INVOICE_COUNT * LINE_COUNT) {
+        throw new Error(`${getAccountPath(index)} has ${lines.length} lines`);
+      }
+    };
+    accountMillis.push(await timeMillis(readAccount));
+    const placeOrder = () =>
+      device.transact((tx) => {
+        const order = tx.insert(tx.resolve(getAccountPath(index)), "");
+        for (let line = 0; line < 4; line++) {
+          const product = tx.snapshot.getNode(
+            `/prices/sku${Math.floor(Math.random() * PRICE_COUNT)}`,
+          );
+          tx.insert(order, String(line), { price: product.getDecimal("price") });
+        }
+      });
+    orderMillis.push(await timeMillis(placeOrder));
+  }
+  const getMedian = (values: number[]) => values.sort((a, b) => a - b)[values.length / 2] ?? NaN;
+  return { account: getMedian(accountMillis), order: getMedian(orderMillis) };
+}

@@ -1,0 +1,109 @@
+import { describeError, NomadtreeError } from "../../model/errors.js";
+import { drawKey, formatKey, ROOT_ID, type NodeId } from "../../model/ids.js";
+import { ChildIndexes } from "../../query/child-indexes.js";
+import { EMPTY_ROOT, type EncodedNode } from "../../wire/encoded-node.js";
+import type { ChangedIds, Replica } from "../replica.js";
+import { NodeTable } from "./node-table.js";
+import type { ReplicaFile } from "./replica-files.js";
+
+const LISTED_PAGE_SIZE = 2000;
+/** About 50 ms of reads. */
+const VERIFIED_NODE_COUNT = 10_000;
+
+/** The downloaded nodes of one watermark, which each read takes from a SQLite database. */
+export class SqliteReplica implements Replica {
+  readonly indexes: ChildIndexes = new ChildIndexes(this);
+  /** Whether a read has failed. The replica must then be downloaded again. */
+  hasFailed = false;
+  /** Whether it is closed, or its file can be ahead of the store's state. It must be loaded again. */
+  isOutdated = false;
+  #file: ReplicaFile;
+  #table: NodeTable;
+  #isClosed = false;
+  /** The check begins anywhere, so that short runs of a program reach all nodes too. */
+  readonly #firstVerifiedId = formatKey(drawKey());
+  #verification: { lastId: string; hasWrapped: boolean } | undefined = {
+    lastId: this.#firstVerifiedId,
+    hasWrapped: false,
+  };
+
+  constructor(file: ReplicaFile) {
+    this.#file = file;
+    this.#table = new NodeTable(file.database);
+  }
+
+  get file(): ReplicaFile {
+    return this.#file;
+  }
+
+  findNode(id: NodeId): EncodedNode | undefined {
+    return this.#read(() => this.#table.findNode(id)) ?? (id === ROOT_ID ? EMPTY_ROOT : undefined);
+  }
+
+  findChild(parent: NodeId, name: string): EncodedNode | undefined {
+    return this.#read(() => this.#table.findChild(parent, name));
+  }
+
+  getChildren(parent: NodeId): Iterable<EncodedNode> {
+    return this.#read(() => this.#table.getChildren(parent));
+  }
+
+  countChildren(parent: NodeId): number {
+    return this.#read(() => this.#table.countChildren(parent));
+  }
+
+  *listNodePages(): Iterable<EncodedNode[]> {
+    for (let lastId: string | undefined = ""; lastId !== undefined;) {
+      const page = this.#listNodes(lastId, LISTED_PAGE_SIZE);
+      yield page;
+      lastId = page.at(-1)?.id;
+    }
+  }
+
+  /** Checks the next nodes, until it has checked each once. Damage sets `hasFailed`, and throws. */
+  verifyNextNodes(): void {
+    for (let count = VERIFIED_NODE_COUNT; count > 0 && this.#verification;) {
+      const { lastId, hasWrapped } = this.#verification;
+      const page = this.#listNodes(lastId, count);
+      const id = page.at(-1)?.id;
+      count -= page.length;
+      this.#verification =
+        hasWrapped && (!id || id > this.#firstVerifiedId)
+          ? undefined
+          : { lastId: id ?? "", hasWrapped: hasWrapped || !id };
+    }
+  }
+
+  /** Continues with `file`, and closes the former one. */
+  replaceFile(file: ReplicaFile, changedIds: ChangedIds): void {
+    this.close();
+    this.#file = file;
+    this.#table = new NodeTable(file.database);
+    this.#isClosed = this.isOutdated = this.hasFailed = false;
+    this.indexes.update(changedIds);
+  }
+
+  close(): void {
+    if (!this.#isClosed) {
+      this.#isClosed = this.isOutdated = true;
+      this.#file.database.close();
+    }
+  }
+
+  #listNodes(lastId: string, maxCount: number): EncodedNode[] {
+    return this.#read(() => this.#table.listNodes(lastId, maxCount));
+  }
+
+  #read<T>(read: () => T): T {
+    if (this.#isClosed) {
+      throw new Error("the device is closed");
+    }
+    try {
+      return read();
+    } catch (cause) {
+      this.hasFailed = true;
+      const message = `cannot read the replica: ${describeError(cause)}`;
+      throw new NomadtreeError("STORE_FAILED", message, { cause });
+    }
+  }
+}

@@ -1,0 +1,159 @@
+/** The replica in a SQLite file: it equals one in memory, also after kills and damage. */
+import { cpSync } from "node:fs";
+import { readdir, readFile, stat, writeFile } from "node:fs/promises";
+import { join } from "node:path";
+import { expect, test, vi } from "vitest";
+import type { Device, NodeId } from "../src/index.js";
+import { DirectoryStorage } from "../src/node.js";
+import { NodeTable } from "../src/store/sqlite/node-table.js";
+import { cutReply, FaultyLink } from "./faulty-link.js";
+import {
+  commitTransaction,
+  createTree,
+  insertRandomNodes,
+  listNodes,
+  openDevice,
+  readField,
+  syncDevice,
+} from "./fixtures.js";
+import { createDirectory, createSecret, listFilesWithText } from "./store-files.js";
+
+async function createSetup() {
+  const tree = await createTree();
+  const directory = await createDirectory();
+  const storage = await DirectoryStorage.open(directory);
+  const link = new FaultyLink();
+  const reopenRep = async (path = directory) => openDevice({}, await DirectoryStorage.open(path));
+  return { ...tree, directory, storage, link, reopenRep, rep: await tree.openRep(link, storage) };
+}
+
+/** Copies `directory` before and after each write of `storage`, as a kill would leave it. */
+function recordKills(storage: DirectoryStorage, directory: string): string[] {
+  const copies: string[] = [];
+  const copyFiles = async () => {
+    copies.push(await createDirectory());
+    cpSync(directory, copies.at(-1) ?? "", {
+      recursive: true,
+      filter: (path) => !path.endsWith("reserve"),
+    });
+  };
+  const write = storage.write.bind(storage);
+  storage.write = (...parameters) => copyFiles().then(() => write(...parameters).then(copyFiles));
+  return copies;
+}
+
+test("follows renames, moves and deletes, and reads no node when it opens", async () => {
+  const { office, rep, reopenRep, path, top, acme, bolt } = await createSetup();
+  const ids = await commitTransaction(office, (tx) => {
+    const [left, right] = [tx.insert(acme, "\ufeffleft"), tx.insert(acme, "right")];
+    const group = tx.insert(bolt, "group");
+    insertRandomNodes(tx, tx.insert(group, "deleted"), 20);
+    return { left, right, group, kept: tx.insert(group, "kept"), unnamed: tx.insert(acme, "") };
+  });
+  await syncDevice(rep);
+  const childCounts: number[] = [];
+  rep.watch(
+    (reader) => reader.getChildren(acme).length,
+    (count) => childCounts.push(count),
+  );
+
+  await commitTransaction(office, (tx) => {
+    tx.rename(ids.left, "swapped");
+    tx.rename(ids.right, "\ufeffleft");
+    tx.rename(ids.left, "right");
+    tx.move(ids.kept, acme);
+    tx.delete(ids.group);
+  });
+  await syncDevice(rep);
+  await rep.close();
+  const reads = vi.spyOn(NodeTable.prototype, "findNode");
+  const restarted = await reopenRep();
+
+  expect(reads).not.toHaveBeenCalled();
+  expect(childCounts).toEqual([3, 4]);
+  expect(listNodes(restarted, top)).toEqual(listNodes(office, top));
+  const findChild = (device: Device, name: string): NodeId | undefined =>
+    device.read((reader) => reader.findNode(`${path}/acme/${name}`)?.id);
+  expect(["\ufeffleft", "right", "left"].map((name) => findChild(restarted, name))).toEqual([
+    ids.right,
+    ids.left,
+    undefined,
+  ]);
+});
+
+test.for(["delta", "whole scope"])("is consistent after a kill in a %s download", async (kind) => {
+  const { office, rep, storage, directory, link, reopenRep, top, acme, bolt } = await createSetup();
+  await commitTransaction(office, (tx) => insertRandomNodes(tx, bolt, 300));
+  await rep.transact((tx) => tx.add(acme, "total", 5));
+  const formerWatermark = rep.getWatermark();
+  const copies = recordKills(storage, directory);
+  link.fault =
+    kind === "delta"
+      ? cutReply(12_000)
+      : (send, request) => send({ ...request, cursor: new Uint8Array() });
+
+  await syncDevice(rep);
+
+  expect(copies.length).toBeGreaterThanOrEqual(4);
+  for (const copy of copies) {
+    const restarted = await reopenRep(copy);
+    expect(readField(restarted, acme, "total")).toBe("5");
+    const isApplied = restarted.getWatermark() !== formerWatermark;
+    expect(listNodes(restarted, bolt)).toHaveLength(isApplied ? 301 : 1);
+    await syncDevice(restarted);
+    expect(listNodes(restarted, top)).toEqual(listNodes(rep, top));
+  }
+});
+
+test("shows an update whose state was not written only together with that state", async () => {
+  const { office, rep, storage, reopenRep, acme } = await createSetup();
+  await commitTransaction(office, (tx) => tx.add(acme, "total", 1));
+  const formerWatermark = rep.getWatermark();
+  const write = vi.spyOn(storage, "write").mockRejectedValue(new Error("the disk has failed"));
+  await expect(rep.sync()).rejects.toThrow(/the disk has failed/);
+  expect([readField(rep, acme, "total"), rep.getWatermark()]).toEqual(["0", formerWatermark]);
+  write.mockRestore();
+
+  await rep.transact((tx) => tx.add(acme, "total", 5));
+
+  await rep.close();
+  const restarted = await reopenRep();
+  expect(readField(restarted, acme, "total")).toBe("6");
+  expect(restarted.getWatermark()).not.toBe(formerWatermark);
+});
+
+test("fails the read of a damaged node, and then saves and downloads again", async () => {
+  const { office, rep, directory, reopenRep, acme } = await createSetup();
+  const secret = createSecret();
+  await commitTransaction(office, (tx) => tx.set(acme, "terms", secret));
+  await syncDevice(rep);
+  await rep.close();
+  const [file = ""] = await listFilesWithText(directory, secret);
+  const content = await readFile(file);
+  content.write(" ", content.indexOf(secret));
+  await writeFile(file, content);
+  const restarted = await reopenRep();
+
+  expect(() => readField(restarted, acme, "terms")).toThrow(/cannot read the replica/);
+
+  await restarted.transact((tx) => tx.add(acme, "total", 5));
+  expect(await syncDevice(restarted)).toEqual(["committed"]);
+  expect(readField(restarted, acme, "terms")).toBe(secret);
+});
+
+test("returns the space of a removed subscription", async () => {
+  const { office, rep, directory, bolt, path } = await createSetup();
+  await commitTransaction(office, (tx) => insertRandomNodes(tx, bolt, 2000, 500));
+  await syncDevice(rep);
+  const countBytes = async () => {
+    const names = await readdir(join(directory, "replica"));
+    const files = await Promise.all(names.map((name) => stat(join(directory, "replica", name))));
+    return files.reduce((sum, { size }) => sum + size, 0);
+  };
+  expect(await countBytes()).toBeGreaterThan(1_000_000);
+
+  await rep.subscribe([`${path}/acme`]);
+  await syncDevice(rep);
+
+  expect(await countBytes()).toBeLessThan(100_000);
+});
