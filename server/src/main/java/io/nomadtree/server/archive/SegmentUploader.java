@@ -168,17 +168,17 @@ final class SegmentUploader {
     if (position != getUploadedPosition()) {
       return CompletableFuture.completedFuture(null);
     }
-    List<byte[]> entries =
+    ArchiveQueue.Range range =
         queue.readEntries(position, position + segment.getEntriesCount(), Long.MAX_VALUE);
     List<Long> timestamps =
-        entries.stream()
+        range.entries().stream()
             .map(entry -> Messages.parse(ArchiveEntry.parser(), entry).getTimestamp())
             .toList();
     if (!timestamps.equals(
         segment.getEntriesList().stream().map(ArchiveEntry::getTimestamp).toList())) {
       return reportStaleCopy();
     }
-    truncateQueue(position, entries.size(), countBytes(entries));
+    truncateQueue(position, timestamps.size(), range.queuedBytes());
     return CompletableFuture.completedFuture(null);
   }
 
@@ -231,13 +231,14 @@ final class SegmentUploader {
   private CompletableFuture<Upload> createSegment(
       ArchiveSegment identity, long endPosition, long expectedBytes, MemoryAccount memory) {
     memory.addBytes(HEAP_BYTES_PER_ENTRY_BYTE * expectedBytes);
-    List<byte[]> entries =
+    ArchiveQueue.Range range =
         queue.readEntries(identity.getFirstPosition(), endPosition, MAX_SEGMENT_BYTES);
+    List<byte[]> entries = range.entries();
     if (entries.isEmpty()) {
       throw Futures.createUnavailable("the archive queue was dropped during an upload");
     }
     int entryCount = entries.size();
-    long byteCount = countBytes(entries);
+    long byteCount = range.queuedBytes();
     // The last entry can pass the limit.
     memory.addBytes(HEAP_BYTES_PER_ENTRY_BYTE * (byteCount - expectedBytes));
     return store
@@ -246,9 +247,7 @@ final class SegmentUploader {
         .thenApply(isCreated -> new Upload(entryCount, byteCount, isCreated));
   }
 
-  private static long countBytes(List<byte[]> entries) {
-    return entries.stream().mapToLong(entry -> entry.length).sum();
-  }
+  
 
   private void truncateQueue(long position, int entryCount, long byteCount) {
     uploadedPosition = position + entryCount;

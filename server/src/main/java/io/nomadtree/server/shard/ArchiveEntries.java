@@ -1,5 +1,6 @@
 package io.nomadtree.server.shard;
 
+import com.google.protobuf.WireFormat;
 import com.google.protobuf.ByteString;
 import io.nomadtree.protocol.Resolution;
 import io.nomadtree.protocol.TimeCorrections;
@@ -31,14 +32,35 @@ final class ArchiveEntries {
 
   private ArchiveEntries() {}
 
-  /** Returns null if the archive needs nothing of {@code entry}. */
-  static @Nullable ArchiveEntry translateEntry(ShardEntry entry) {
-    ArchiveEntry.Builder archived = ArchiveEntry.newBuilder().setTimestamp(entry.getTimestamp());
+  /**
+   * Returns null if the archive needs nothing of {@code entry}. A decision is queued as it is, so
+   * that only the replica that uploads it has to translate it.
+   */
+  static @Nullable ByteString encodeForQueue(ShardEntry entry, ByteString serializedEntry) {
     if (entry.hasDecision()) {
-      return archived.setDecision(translateDecision(entry.getDecision())).build();
+      return serializedEntry;
     }
     ArchivedSettings settings = translateSettings(entry.getWrites());
-    return settings.getSerializedSize() == 0 ? null : archived.setSettings(settings).build();
+    return settings.getSerializedSize() == 0
+        ? null
+        : ArchiveEntry.newBuilder()
+            .setTimestamp(entry.getTimestamp())
+            .setSettings(settings)
+            .build()
+            .toByteString();
+  }
+
+  /** Returns a serialized {@link ArchiveEntry}. Such an entry begins with its timestamp. */
+  static byte[] translateQueued(byte[] queued) {
+    if (WireFormat.getTagFieldNumber(queued[0]) == ArchiveEntry.TIMESTAMP_FIELD_NUMBER) {
+      return queued;
+    }
+    ShardEntry entry = Messages.parse(ShardEntry.parser(), queued);
+    return ArchiveEntry.newBuilder()
+        .setTimestamp(entry.getTimestamp())
+        .setDecision(translateDecision(entry.getDecision()))
+        .build()
+        .toByteArray();
   }
 
   private static ArchivedDecision.Builder translateDecision(Decision decision) {

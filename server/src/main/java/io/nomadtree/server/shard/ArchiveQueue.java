@@ -1,5 +1,6 @@
 package io.nomadtree.server.shard;
 
+import com.google.protobuf.ByteString;
 import io.nomadtree.server.proto.ArchiveEntry;
 import io.nomadtree.server.proto.ArchiveState;
 import io.nomadtree.server.proto.ArchiveUpdate;
@@ -43,10 +44,18 @@ public final class ArchiveQueue {
   }
 
   /**
-   * Returns serialized entries from {@code position} on, until they reach {@code maxBytes} or
+   * Consecutive entries of the queue.
+   *
+   * @param entries serialized {@link ArchiveEntry} messages
+   * @param queuedBytes what they count in the queue's size
+   */
+  public record Range(List<byte[]> entries, long queuedBytes) {}
+
+  /**
+   * Returns the entries from {@code position} on, until they reach {@code maxBytes} or
    * {@code endPosition}. The list also ends at an entry that has left the queue.
    */
-  public List<byte[]> readEntries(long position, long endPosition, long maxBytes) {
+  public Range readEntries(long position, long endPosition, long maxBytes) {
     List<byte[]> entries = new ArrayList<>();
     long byteCount = 0;
     for (long next = position; next < endPosition && byteCount < maxBytes; next++) {
@@ -54,22 +63,24 @@ public final class ArchiveQueue {
       if (entry == null) {
         break;
       }
-      entries.add(entry);
+      entries.add(ArchiveEntries.translateQueued(entry));
       byteCount += entry.length;
     }
-    return entries;
+    return new Range(entries, byteCount);
   }
 
   /** Queues what the archive needs of {@code entry}. */
-  void addEntry(ShardEntry entry, WriteBatch batch) {
-    ArchiveEntry archived =
-        isEnabled() && entry.getTimestamp() != 0 ? ArchiveEntries.translateEntry(entry) : null;
-    if (archived != null) {
-      batch.putNew(ShardKeys.getArchiveEntryKey(state.getNextPosition()), archived.toByteString());
+  void addEntry(ShardEntry entry, ByteString serializedEntry, WriteBatch batch) {
+    ByteString queued =
+        isEnabled() && entry.getTimestamp() != 0
+            ? ArchiveEntries.encodeForQueue(entry, serializedEntry)
+            : null;
+    if (queued != null) {
+      batch.putNew(ShardKeys.getArchiveEntryKey(state.getNextPosition()), queued);
       saveState(
           state.toBuilder()
               .setNextPosition(state.getNextPosition() + 1)
-              .setQueuedBytes(state.getQueuedBytes() + archived.getSerializedSize())
+              .setQueuedBytes(state.getQueuedBytes() + queued.size())
               .setHighestTimestamp(Math.max(state.getHighestTimestamp(), entry.getTimestamp())),
           batch);
       listener.run();

@@ -40,7 +40,7 @@ import java.nio.charset.StandardCharsets;
  * 48 home nonce index          Resolution, under its resolve; see RetryLinkMigration
  * 49                            empty: the shard has sent its resolutions to RetryLinkMigration
  * 50                            ArchiveState
- * 51 position                   ArchiveEntry
+ * 51 position                   ArchiveEntry, or the ShardEntry of a decision
  * 52 home nonce timestamp      Resolution, the marker of a waiting retry; see WaitingRetryLinks
  * 53                            empty: the shard has sent those of its own retries
  * 54                            empty: all shards have sent them; see RetryLinkMigration

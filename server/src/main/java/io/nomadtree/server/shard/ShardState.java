@@ -1,5 +1,6 @@
 package io.nomadtree.server.shard;
 
+import io.nomadtree.core.codec.WireReader;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.UnsafeByteOperations;
@@ -152,10 +153,11 @@ public final class ShardState {
     switch (entry.getKindCase()) {
       case PREPARE -> {
         byte[] key = ShardKeys.getPreparedKey(entry.getPrepare());
+        ByteString round = openField(serializedEntry, ShardEntry.PREPARE_FIELD_NUMBER).getBytes();
         if (addPreparedRound(entry.getPrepare())) {
-          batch.putNew(key, entry.getPrepare().toByteString());
+          batch.putNew(key, round);
         } else {
-          batch.put(key, entry.getPrepare().toByteString());
+          batch.put(key, round);
         }
       }
       case FINISH -> applyFinish(entry.getFinish(), batch);
@@ -165,7 +167,7 @@ public final class ShardState {
         if (decision.getRemoteFinishesCount() > 0) {
           batch.putNew(
               ShardKeys.getDecisionKey(decision.getAttempt()),
-              decision.toBuilder().clearHomeWrites().build().toByteString());
+              sliceDecisionRecord(serializedEntry));
         }
       }
       case WRITES -> applyWrites(entry.getWrites(), batch);
@@ -173,7 +175,7 @@ public final class ShardState {
     }
     // A restore writes what its source already has.
     if (entry.hasDecision() || !epochs.getState().getIsRestoring()) {
-      archiveQueue.addEntry(entry, batch);
+      archiveQueue.addEntry(entry, serializedEntry, batch);
     }
     if (entry.hasArchiveUpdate()) {
       archiveQueue.applyUpdate(entry.getArchiveUpdate(), batch);
@@ -191,6 +193,29 @@ public final class ShardState {
       applyEpochState(epochs.applyUpdate(entry.getBackupUpdate()), batch);
     }
     preparedAttemptCount = preparedRounds.size();
+  }
+
+  /** Returns the entry's {@link Decision} without its home writes. It copies none of the others. */
+  private static ByteString sliceDecisionRecord(ByteString serializedEntry) {
+    
+    WireReader decision = openField(serializedEntry, ShardEntry.DECISION_FIELD_NUMBER);
+    ByteString content = decision.getBytes();
+    WireReader field = decision.openMessage();
+    int start = 0;
+    while (field.nextField()) {
+      int end = field.getPosition() - decision.getStart();
+      if (field.getNumber() == Decision.HOME_WRITES_FIELD_NUMBER) {
+        return content.substring(0, start).concat(content.substring(end));
+      }
+      start = end;
+    }
+    return content;
+  }
+
+  private static WireReader openField(ByteString message, int fieldNumber) {
+    WireReader field = WireReader.of(message);
+    field.findField(fieldNumber);
+    return field;
   }
 
   private void applyEpochState(EpochState epochState, WriteBatch batch) {
