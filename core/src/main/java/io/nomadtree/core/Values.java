@@ -68,7 +68,18 @@ public final class Values {
 
   /** Returns the number in {@code value}, which is a decimal or absent (0). */
   public static BigDecimal toNumber(Value value) {
-    return isAbsent(value) ? BigDecimal.ZERO : new BigDecimal(value.getDecimal());
+    return isAbsent(value) ? BigDecimal.ZERO : Decimals.parse(value.getDecimal());
+  }
+
+  /** Returns the sign of a decimal without parsing it. */
+  public static int getSign(Value number) {
+    String decimal = number.getDecimal();
+    for (int i = 0; i < decimal.length(); i++) {
+      if (decimal.charAt(i) > '0') {
+        return decimal.charAt(0) == '-' ? -1 : 1;
+      }
+    }
+    return 0;
   }
 
   /** Compares decimals by value, and references by target and pinned flag. */

@@ -13,11 +13,16 @@ public record CounterConstraint(
     @Nullable BigDecimal min, @Nullable BigDecimal max, boolean isInteger) {
   public static final CounterConstraint NONE = new CounterConstraint(null, null, false);
 
+  @SuppressWarnings("ReferenceEquality") // Most constraints are one instance.
   public CounterConstraint intersect(CounterConstraint other) {
-    return new CounterConstraint(
+    return this == other ? this : new CounterConstraint(
         min == null || (other.min != null && other.min.compareTo(min) > 0) ? other.min : min,
         max == null || (other.max != null && other.max.compareTo(max) < 0) ? other.max : max,
         isInteger || other.isInteger);
+  }
+
+  public boolean isEmpty() {
+    return min == null && max == null && !isInteger;
   }
 
   /**
@@ -25,7 +30,7 @@ public record CounterConstraint(
    * addition has its own bound, takes the lock alone, or is a violation.
    */
   CounterConstraint selectForDelta(Value delta) {
-    int sign = Values.toNumber(delta).signum();
+    int sign = Values.getSign(delta);
     return new CounterConstraint(
         sign < 0 ? null : min,
         sign > 0 ? null : max,

@@ -86,10 +86,10 @@ final class FieldConstraint {
     return field.getValuesCount() == 0
         && (min == null
             || isAsTight(ownMin, field.getMin(), min, 1)
-            || (min.signum() <= 0 && Values.toNumber(delta).signum() >= 0))
+            || (min.signum() <= 0 && Values.getSign(delta) >= 0))
         && (max == null
             || isAsTight(ownMax, field.getMax(), max, -1)
-            || (max.signum() >= 0 && Values.toNumber(delta).signum() <= 0));
+            || (max.signum() >= 0 && Values.getSign(delta) <= 0));
   }
 
   /**

@@ -1,5 +1,6 @@
 package io.nomadtree.server.commit;
 
+import io.nomadtree.server.shard.Lock;
 import io.nomadtree.core.codec.DecodedOperation;
 import io.nomadtree.server.proto.LockTarget;
 import io.nomadtree.server.shard.FieldFact;
@@ -23,6 +24,9 @@ final class FieldState extends LockState implements Query {
 
   /** As in {@link FieldQuery}. It only grows. */
   int fullValueCount;
+
+  /** The lock for all operations that name the field, under {@link ReadSet#plannedRules}. */
+  @Nullable Lock planned;
 
   /** The versions that the current evaluation wrote, oldest first. */
   @Nullable List<FieldVersion> written;

@@ -1,5 +1,6 @@
 package io.nomadtree.server.commit;
 
+import io.nomadtree.core.rules.CompiledRules;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.server.proto.ChildrenFact;
@@ -68,6 +69,10 @@ final class ReadSet {
   long byteCount;
 
   long horizon;
+
+  /** Those that {@link Planner} has derived the locks on fields from. */
+  CompiledRules plannedRules = CompiledRules.NONE;
+
 
   /** Whether {@link TreeFacts#readOptionalFacts} reads nothing. */
   boolean omitsOptionalFacts;

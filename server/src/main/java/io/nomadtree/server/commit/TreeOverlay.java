@@ -80,11 +80,20 @@ final class TreeOverlay implements TreeEffects {
     lockField(cell, access, CompiledRules.NONE);
   }
 
+  /** The first round has taken the lock, unless a merge or new rules have changed it since. */
+  @SuppressWarnings("ReferenceEquality") // An equal instance only repeats the work.
   void lockField(Cell cell, DecodedOperation.FieldAccess access, CompiledRules rules) {
     FieldState field = tree.getField(cell);
+    Lock planned = rules == facts.plannedRules ? field.planned : null;
+    if (planned != null && cell.node().equals(access.node())) {
+      return;
+    }
     field.recordAccess(access);
     needs.addLock(field.owner.partition, Lock.forPartition(access));
     if (!WorkingTree.isNew(field.owner)) {
+      if (planned != null && field.needed == null) {
+        needs.addLock(field, planned);
+      }
       needs.addLock(field, Lock.forField(access, rules));
     }
   }

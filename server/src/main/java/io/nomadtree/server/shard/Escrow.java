@@ -1,5 +1,6 @@
 package io.nomadtree.server.shard;
 
+import io.nomadtree.core.Decimals;
 import io.nomadtree.core.Values;
 import io.nomadtree.core.rules.CounterConstraint;
 import io.nomadtree.protocol.Value;
@@ -33,7 +34,7 @@ public record Escrow(
     boolean hasFallbacks) {
 
   /** The values are decimals. {@code operand} is the delta, which is absent for an expect. */
-  static Escrow of(Value operand, @Nullable Value min, @Nullable Value max, boolean hasFallback) {
+  static Escrow of(Value operand, @Nullable Value min, @Nullable Value max, boolean hasFallback, CounterConstraint constraint) {
     BigDecimal delta = Values.toNumber(operand);
     BigDecimal lowerBound = min == null ? null : Values.toNumber(min);
     return new Escrow(
@@ -41,33 +42,19 @@ public record Escrow(
         delta.max(BigDecimal.ZERO),
         lowerBound,
         max == null ? null : Values.toNumber(max),
-        lowerBound == null ? null : lowerBound.subtract(delta),
-        CounterConstraint.NONE,
+        lowerBound == null ? null : lowerBound.subtract(delta), constraint,
         delta.scale() > 0 && delta.stripTrailingZeros().scale() > 0,
         hasFallback);
   }
 
-  Escrow withConstraint(CounterConstraint newConstraint) {
-    return new Escrow(
-        decrease,
-        increase,
-        lowerBound,
-        upperBound,
-        failsBelow,
-        newConstraint,
-        hasFraction,
-        hasFallbacks);
-  }
-
   /** Returns whether the encoding has {@link #constraint} and {@link #hasFraction}. */
   boolean isExtended() {
-    return hasFraction || !constraint.equals(CounterConstraint.NONE);
+    return hasFraction || !constraint.isEmpty();
   }
 
   static Escrow read(PackedReader input, boolean isExtended, boolean hasFallbacks) {
     return new Escrow(
-        new BigDecimal(input.readText()),
-        new BigDecimal(input.readText()),
+        Decimals.parse(input.readText()),Decimals.parse(input.readText()),
         parse(input.readText()),
         parse(input.readText()),
         parse(input.readText()),
@@ -166,10 +153,10 @@ public record Escrow(
    * reads another value takes the lock alone.
    */
   private static boolean keepsConstraints(List<Escrow> holders, Supplier<Value> currentValue) {
-    if (holders.stream().allMatch(holder -> holder.constraint.equals(CounterConstraint.NONE))) {
-      return true;
+    Escrow total = holders.getFirst();
+    for (int i = 1; i < holders.size(); i++) {
+      total = total.add(holders.get(i));
     }
-    Escrow total = holders.stream().reduce(Escrow::add).orElseThrow();
     if (total.hasFraction && total.constraint.isInteger()) {
       return false;
     }
@@ -205,10 +192,10 @@ public record Escrow(
   }
 
   private static @Nullable BigDecimal parse(String decimal) {
-    return decimal.isEmpty() ? null : new BigDecimal(decimal);
+    return decimal.isEmpty() ? null : Decimals.parse(decimal);
   }
 
   private static String format(@Nullable BigDecimal number) {
-    return number == null ? "" : number.toString();
+    return number == null ? "" : number.signum() == 0 ? "0" : number.toPlainString();
   }
 }

@@ -1,5 +1,6 @@
 package io.nomadtree.server.tree;
 
+import io.nomadtree.core.codec.WireReader;
 import com.google.protobuf.ByteString;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Values;
@@ -154,12 +155,12 @@ public final class TreeReader implements Ancestry, AutoCloseable {
     if (header == null) {
       return Values.ABSENT;
     }
-    for (StoredFieldVersion version : readFieldVersions(cell, timestamp, 1)) {
-      if (!header.creator().isAfter(Writer.of(version.getWriter()))) {
-        return version.getValue();
-      }
-    }
-    return getInitialValue(cell);
+    List<FieldVersion> versions = new ArrayList<>(1);
+    forEachVersion(
+        cell, timestamp, 1, 0, stored -> versions.add(FieldVersion.read(WireReader.of(stored))));
+    return versions.isEmpty() || header.creator().isAfter(versions.getFirst().writer())
+        ? getInitialValue(cell)
+        : versions.getFirst().value();
   }
 
   /**

@@ -25,9 +25,13 @@ class EscrowTest {
   }
 
   private static Escrow toEscrow(Add add) {
+    return toEscrow(add, CounterConstraint.NONE);
+  }
+
+  private static Escrow toEscrow(Add add, CounterConstraint constraint) {
     Value min = add.getMin().isEmpty() ? null : Values.ofDecimal(new BigDecimal(add.getMin()));
     return Escrow.of(
-        Values.ofDecimal(new BigDecimal(add.getDelta())), min, null, add.getOtherwiseCount() > 0);
+        Values.ofDecimal(new BigDecimal(add.getDelta())), min, null, add.getOtherwiseCount() > 0, constraint);
   }
 
   private static boolean canShare(int value, List<Add> adds) {
@@ -98,8 +102,7 @@ class EscrowTest {
   void orderSharesUnlessTheOtherHolderCanBreakItsRule(
       BigDecimal stock, String otherDelta, String otherMin, boolean expected) {
     Escrow order =
-        toEscrow(createAdd(-1, "0", true))
-            .withConstraint(new CounterConstraint(null, BigDecimal.valueOf(100), true));
+        toEscrow(createAdd(-1, "0", true), new CounterConstraint(null, BigDecimal.valueOf(100), true));
     Escrow other = toEscrow(Add.newBuilder().setDelta(otherDelta).setMin(otherMin).build());
 
     assertThat(Escrow.canShare(List.of(order, other), () -> Values.ofDecimal(stock)))

@@ -1,5 +1,6 @@
 package io.nomadtree.server.shard;
 
+import io.nomadtree.core.rules.CounterConstraint;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nomadtree.core.NodeId;
@@ -28,7 +29,7 @@ class PackedLocksTest {
   @Test
   void coversWeakerLocksButNoEscrow() {
     Lock escrow =
-        new Lock(LockMode.ESCROW, Escrow.of(Values.ofDecimal(BigDecimal.ONE), null, null, true));
+        new Lock(LockMode.ESCROW, Escrow.of(Values.ofDecimal(BigDecimal.ONE), null, null, true, CounterConstraint.NONE));
 
     assertThat(Lock.WRITE.covers(Lock.READ, /* isPartition= */ true)).isTrue();
     assertThat(Lock.WRITE.covers(Lock.EXCLUSIVE, /* isPartition= */ true)).isFalse();
