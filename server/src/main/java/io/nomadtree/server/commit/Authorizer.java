@@ -89,6 +89,13 @@ final class Authorizer implements AccessCheck {
   void begin(QueuedTransaction queued) {
     transactionTimestamp = chain.getCurrent().timestamp;
     usedRecordedGrants = false;
+    // A retry in the same chunk can insert the node of a failed transaction elsewhere.
+    if (currentAtBase != null) {
+      currentAtBase.clearLastNode();
+    }
+    if (recordedAtBase != null) {
+      recordedAtBase.clearLastNode();
+    }
     if (queued.base() != base) {
       base = queued.base();
       pinned = upload.getPinnedGrants(base);
@@ -187,13 +194,15 @@ final class Authorizer implements AccessCheck {
             return new Position(header.parent(), header.name());
           };
       pastTimestamp = timestamp;
+      PathGrants current = new PathGrants(upload.grants(), positions);
+      Grants recorded = pinned.grants();
       pastGrants =
-          Stream.concat(Stream.of(upload.grants()), Stream.ofNullable(pinned.grants()))
-              .map(grants -> new PathGrants(grants, positions))
-              .toList();
+          recorded == null
+              ? List.of(current)
+              : List.of(current, new PathGrants(recorded, positions));
     }
-    for (PathGrants grants : pastGrants) {
-      if (grants.allows(parent, name, Grants.Right.READ)) {
+    for (int i = 0; i < pastGrants.size(); i++) {
+      if (pastGrants.get(i).allows(parent, name, Grants.Right.READ)) {
         return true;
       }
     }

@@ -29,6 +29,9 @@ final class NodeState extends EntryTable.Entry implements Query {
   /** Whether its ID is one that only a transaction of the chunk can insert. */
   boolean hasChunkNonce;
 
+  /** The version of the tree's headers in which the node is known to be live, or 0. */
+  int liveVersion;
+
   /** See {@link WorkingTree#assumeAbsent}. */
   boolean isAssumedAbsent;
 

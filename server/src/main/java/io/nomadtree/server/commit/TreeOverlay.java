@@ -101,7 +101,9 @@ final class TreeOverlay implements TreeEffects {
   @Override
   public void insert(NodeId node, Header header, InsertedFields initialFields) {
     attach(node, NodeHistory.EMPTY, header);
-    tree.getNode(node).initialFields = initialFields;
+    NodeState state = tree.getNode(node);
+    state.initialFields = initialFields;
+    tree.markLive(state);
     if (node.group() == nonce) {
       effects.addInsertedNode(node, header, initialFields);
       return;

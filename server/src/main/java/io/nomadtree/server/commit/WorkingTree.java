@@ -73,6 +73,9 @@ final class WorkingTree implements TreeFacts {
   private final FieldVersions versions;
   private final OverlayIndex overlay = new OverlayIndex(this);
 
+  /** Changes whenever a node that has a header gets or loses one. */
+  private int headerVersion = 1;
+
   private long headerReadCount;
   private long stepCount;
   private int operationCount;
@@ -124,7 +127,27 @@ final class WorkingTree implements TreeFacts {
     return () -> slots.put(key, previous);
   }
 
+  /** Records that {@code state} was just created under a live parent. */
+  void markLive(NodeState state) {
+    state.liveVersion = headerVersion;
+  }
+
+  @Override
+  public @Nullable Header findEnd(NodeId node, long timestamp) {
+    NodeState state = getNode(node);
+    if (timestamp == NodeHistory.LATEST && state.liveVersion == headerVersion) {
+      return null;
+    }
+    Header end = TreeFacts.super.findEnd(node, timestamp);
+    if (timestamp == NodeHistory.LATEST && end == null) {
+      markLive(state);
+    }
+    return end;
+  }
+
   void replaceHistory(NodeState state, @Nullable NodeHistory history) {
+    headerVersion += state.history == null || state.history.isEmpty() ? 0 : 1;
+    state.liveVersion = 0;
     state.history = history;
     childrenHashesByParent = null;
   }
@@ -181,6 +204,7 @@ final class WorkingTree implements TreeFacts {
       state.history = state.hasChunkNonce ? NodeHistory.EMPTY : history;
       state.initialFields = null;
       state.isAssumedAbsent = false;
+state.liveVersion = 0;
       state.lastCountedOperation = -1;
     }
   }
