@@ -1,5 +1,6 @@
 package io.nomadtree.core.codec;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.core.Values;
@@ -7,7 +8,7 @@ import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.Reference;
 import io.nomadtree.protocol.Value;
 
-/** Decodes serialized values without the decoder and the nested builders of protobuf's parser. */
+/** Converts values to and from bytes without protobuf's streams and nested builders. */
 public final class EncodedValues {
   private static final Value TRUE = Values.ofBoolean(true);
   private static final Value FALSE = Values.ofBoolean(false);
@@ -24,6 +25,16 @@ public final class EncodedValues {
     } catch (CanonicalInput.NotCanonicalException e) {
       // Earlier versions stored the unknown fields of a value.
       return parse(bytes, start, end);
+    }
+  }
+
+  /** Appends the serialized {@code value} to {@code output}. */
+  public static void encode(Value value, WireWriter output) {
+    switch (value.getKindCase()) {
+      case TEXT -> output.addField(Value.TEXT_FIELD_NUMBER, value.getText().getBytes(UTF_8));
+      case DECIMAL ->
+          output.addField(Value.DECIMAL_FIELD_NUMBER, value.getDecimal().getBytes(UTF_8));
+      default -> output.addContent(value);
     }
   }
 

@@ -131,10 +131,10 @@ final class PathRules {
     if (field == null) {
       return null;
     }
-    for (String name : permitted) {
-      if (name.endsWith(ANY_FIELD)
-          ? field.regionMatches(0, name, 0, name.length() - 1)
-          : field.equals(name)) {
+    for (int i = 0; i < permitted.size(); i++) {
+      String name = permitted.get(i);
+      if (field.equals(name)
+          || (name.endsWith(ANY_FIELD) && field.regionMatches(0, name, 0, name.length() - 1))) {
         return null;
       }
     }

@@ -1,5 +1,6 @@
 package io.nomadtree.server.commit;
 
+import io.nomadtree.core.codec.EncodedValues;
 import com.google.protobuf.ByteString;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.codec.Chunks;
@@ -36,6 +37,9 @@ final class EffectWriter {
 
   /** Larger blocks are compressed here, once, and not by each flush and compaction. */
   private static final int MAX_PLAIN_BLOCK_BYTES = 2 << 10;
+
+  /** A transaction's first partitions are found without a hash table. */
+  private static final int MAX_SCANNED_PARTITION_COUNT = 4;
 
   private static final int INITIAL_PART_BYTES = 256;
   private static final int NODE_FIELD_BYTES = WireWriter.computeSize(NodeId.BYTE_COUNT);
@@ -126,6 +130,11 @@ final class EffectWriter {
   /** The serialized {@link StoredWriter} of the current transaction. */
   private final WireWriter transaction = new WireWriter(64);
 
+  /** The {@link FieldWrite} in progress, and one of its values. */
+  private final WireWriter field = new WireWriter(INITIAL_PART_BYTES);
+
+  private final WireWriter value = new WireWriter(INITIAL_PART_BYTES);
+
   /** The current transaction has written to the first {@link #openCount}. */
   private final List<Partition> partitions = new ArrayList<>();
 
@@ -149,7 +158,9 @@ final class EffectWriter {
     if (writer.stamp() != null) {
       transaction.addField(StoredWriter.STAMP_FIELD_NUMBER, writer.encodeStamp().toByteArray());
     }
-    openPartitionsByKey.clear();
+    if (openCount > MAX_SCANNED_PARTITION_COUNT) {
+      openPartitionsByKey.clear();
+    }
     parts.clear();
     openCount = 0;
     lastPartition = null;
@@ -191,7 +202,8 @@ final class EffectWriter {
   }
 
   void addField(Cell cell, Writer writer, Value operand) {
-    writeField(cell, writer, operand, 0);
+    beginField(cell, writer, operand);
+    getPartition(cell.node(), writer).part.addField(PartitionWrite.FIELDS_FIELD_NUMBER, field);
   }
 
   /**
@@ -201,35 +213,28 @@ final class EffectWriter {
    * @param previous the field's value as the evaluation has read it
    */
   void addRelativeField(Cell cell, Writer writer, Value operand, Writer creator, Value previous) {
-    int suffixSize =
-        WireWriter.FIXED64_FIELD_BYTES
-            + WireWriter.computeVarintSize(creator.operationIndex())
-            + WireWriter.computeSize(previous.getSerializedSize());
-    writeField(cell, writer, operand, suffixSize)
+    beginField(cell, writer, operand);
+    field
         .addFixed64(FieldWrite.CREATION_TIMESTAMP_FIELD_NUMBER, creator.timestamp())
-        .addVarint(FieldWrite.CREATION_INDEX_FIELD_NUMBER, creator.operationIndex())
-        .addField(FieldWrite.PREVIOUS_VALUE_FIELD_NUMBER, previous);
+        .addVarint(FieldWrite.CREATION_INDEX_FIELD_NUMBER, creator.operationIndex());
+    addValue(FieldWrite.PREVIOUS_VALUE_FIELD_NUMBER, previous);
+    getPartition(cell.node(), writer).part.addField(PartitionWrite.FIELDS_FIELD_NUMBER, field);
   }
 
-  /** Writes a {@link FieldWrite} except for its last {@code suffixSize} bytes. */
-  private WireWriter writeField(Cell cell, Writer writer, Value operand, int suffixSize) {
-    byte[] name = cell.name().getBytes(StandardCharsets.UTF_8);
-    int kind = writer.kind().getNumber();
-    int size =
-        NODE_FIELD_BYTES
-            + WireWriter.computeSize(name.length)
-            + WireWriter.computeVarintSize(writer.operationIndex())
-            + WireWriter.computeVarintSize(kind)
-            + WireWriter.computeSize(operand.getSerializedSize())
-            + suffixSize;
-    return getPartition(cell.node(), writer)
-        .part
-        .beginField(PartitionWrite.FIELDS_FIELD_NUMBER, size)
+  private void beginField(Cell cell, Writer writer, Value operand) {
+    field.clear();
+    field
         .addField(FieldWrite.NODE_FIELD_NUMBER, cell.node())
-        .addField(FieldWrite.FIELD_FIELD_NUMBER, name)
+        .addField(FieldWrite.FIELD_FIELD_NUMBER, cell.name().getBytes(StandardCharsets.UTF_8))
         .addVarint(FieldWrite.OPERATION_INDEX_FIELD_NUMBER, writer.operationIndex())
-        .addVarint(FieldWrite.KIND_FIELD_NUMBER, kind)
-        .addField(FieldWrite.OPERAND_FIELD_NUMBER, operand);
+        .addVarint(FieldWrite.KIND_FIELD_NUMBER, writer.kind().getNumber());
+    addValue(FieldWrite.OPERAND_FIELD_NUMBER, operand);
+  }
+
+  private void addValue(int fieldNumber, Value content) {
+    value.clear();
+    EncodedValues.encode(content, value);
+    field.addField(fieldNumber, value);
   }
 
   void addReferences(NodeId target, List<NodeId> sources, Writer writer) {
@@ -287,14 +292,22 @@ final class EffectWriter {
   }
 
   private Partition findOrOpenPartition(long placementKey) {
-    Partition partition = openPartitionsByKey.get(placementKey);
+    for (int i = 0; i < Math.min(openCount, MAX_SCANNED_PARTITION_COUNT); i++) {
+      if (partitions.get(i).placementKey == placementKey) {
+        return partitions.get(i);
+      }
+    }
+    Partition partition =
+        openCount > MAX_SCANNED_PARTITION_COUNT ? openPartitionsByKey.get(placementKey) : null;
     if (partition == null) {
       if (openCount == partitions.size()) {
         partitions.add(new Partition());
       }
       partition = partitions.get(openCount++);
       partition.reset(placementKey);
-      openPartitionsByKey.put(placementKey, partition);
+      if (openCount > MAX_SCANNED_PARTITION_COUNT) {
+        openPartitionsByKey.put(placementKey, partition);
+      }
     }
     return partition;
   }

@@ -163,6 +163,9 @@ final class ResolutionTracker {
    * Returns the current transaction's resolutions, with the verdict timestamps of their targets.
    */
   Map<Resolution, Long> commit() {
+    if (uncommitted.isEmpty()) {
+      return Map.of();
+    }
     Map<Resolution, Long> verdictTimestamps = new LinkedHashMap<>();
     for (Uncommitted each : uncommitted.values()) {
       chunkRecords.put(each.resolution().getTransaction(), each.resolution());

@@ -32,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Chain {
 
+  private static final int EXPECTED_LINK_COUNT = 96;
   private static final long UNKNOWN = -1;
 
   private final PredecessorLoader loader;
@@ -43,7 +44,7 @@ public final class Chain {
   /** Newest first. */
   private final List<ChainLink> storedLinks = new ArrayList<>(0);
 
-  private final Map<Long, ChainLink> linksByNonce = new HashMap<>();
+  private final Map<Long, ChainLink> linksByNonce = HashMap.newHashMap(EXPECTED_LINK_COUNT);
   private final Map<Long, PredecessorSummary> summariesByNonce = new HashMap<>();
 
   private final AuthorView view = new AuthorView(this);
@@ -110,9 +111,9 @@ public final class Chain {
     ChainLink link = getCurrent();
     // Its author saw it without the server's redirects and fallbacks, so it is indexed again.
     view.removeCurrentTransaction();
-    link.fallbackIndexes.clear();
+    link.fallbackIndexes = Set.of();
 
-    link.redirects.clear();
+    link.redirects = Map.of();
     link.failure = verdict;
     failedLinks.addLast(link);
     if (link.canCreateNode()) {
@@ -330,12 +331,12 @@ public final class Chain {
 
   /** Records that the current operation replaces something other than what it observed. */
   void addUnobserved() {
-    getCurrent().unobservedIndexes.add(operationIndex);
+    getCurrent().addUnobserved(operationIndex);
   }
 
   /** Records that the current operation ran its {@code otherwise}. */
   void addFallback() {
-    getCurrent().fallbackIndexes.add(operationIndex);
+    getCurrent().addFallback(operationIndex);
   }
 
   /** Returns the transaction of {@code writer} if it is in the chain, or else null. */

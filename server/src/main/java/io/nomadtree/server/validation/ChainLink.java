@@ -40,14 +40,16 @@ public final class ChainLink {
   /** The index in the chunk, or a negative number for a stored predecessor. */
   final int position;
 
-  final Set<Integer> fallbackIndexes = new LinkedHashSet<>();
+  
+// Most transactions have no such outcomes, so each collection is created by its first element.
+Set<Integer> fallbackIndexes = Set.of();
 
   /** The writes of a resend that a release before 0.4.0 has superseded or recomputed. */
-  final Set<Integer> alteredIndexes = new HashSet<>();
+  Set<Integer> alteredIndexes = Set.of();
 
-  final List<Integer> unobservedIndexes = new ArrayList<>(0);
+  private List<Integer> unobservedIndexes = List.of();
 
-  final Map<Integer, Map<NodeId, NodeId>> redirects = new LinkedHashMap<>();
+  Map<Integer, Map<NodeId, NodeId>> redirects = Map.of();
 
   /** Set if it was refused or invalid. */
   @Nullable Verdict failure;
@@ -91,8 +93,8 @@ public final class ChainLink {
             envelope, ByteString.EMPTY, List.of(), Collections.emptySortedMap(), false);
     ChainLink link =
         new ChainLink(transaction, base, position, verdict.getTimestamp(), uploader, author);
-    link.fallbackIndexes.addAll(verdict.getFallbackIndexesList());
-    link.alteredIndexes.addAll(verdict.getSupersededIndexesList());
+    verdict.getFallbackIndexesList().forEach(link::addFallback);
+    link.alteredIndexes = new HashSet<>(verdict.getSupersededIndexesList());
     link.alteredIndexes.addAll(verdict.getRecomputedIndexesList());
     for (Redirect redirect : verdict.getRedirectsList()) {
       link.addRedirect(
@@ -129,8 +131,11 @@ public final class ChainLink {
 
   /** Adds the fallbacks, redirects and unobserved operations to the verdict of its commit. */
   public void addOutcomes(Verdict.Builder verdict) {
+    if (fallbackIndexes.size() + unobservedIndexes.size() + redirects.size() == 0) {
+      return;
+    }
     fallbackIndexes.forEach(verdict::addFallbackIndexes);
-    verdict.addAllUnobservedIndexes(unobservedIndexes);
+    unobservedIndexes.forEach(verdict::addUnobservedIndexes);
     redirects.forEach(
         (index, targets) ->
             targets.forEach(
@@ -166,7 +171,18 @@ public final class ChainLink {
     return hasEnding;
   }
 
+  void addFallback(int index) {
+    fallbackIndexes = fallbackIndexes.isEmpty() ? new LinkedHashSet<>() : fallbackIndexes;
+    fallbackIndexes.add(index);
+  }
+
+  void addUnobserved(int index) {
+    unobservedIndexes = unobservedIndexes.isEmpty() ? new ArrayList<>() : unobservedIndexes;
+    unobservedIndexes.add(index);
+  }
+
   void addRedirect(int index, NodeId from, NodeId to) {
+    redirects = redirects.isEmpty() ? new LinkedHashMap<>() : redirects;
     redirects.computeIfAbsent(index, _ -> new LinkedHashMap<>()).put(from, to);
   }
 
