@@ -153,6 +153,11 @@ public final class WireWriter {
     return UnsafeByteOperations.unsafeWrap(bytes, 0, position);
   }
 
+  /** Returns the bytes from {@code offset} on, without copying them. */
+  public ByteString getContentFrom(int offset) {
+    return UnsafeByteOperations.unsafeWrap(bytes, offset, position - offset);
+  }
+
   /** Returns a copy of the content, so that this writer can be cleared. */
   public ByteString copyContent() {
     return ByteString.copyFrom(bytes, 0, position);

@@ -1,5 +1,6 @@
 package io.nomadtree.server.backup;
 
+import io.nomadtree.server.shard.PackedLocations;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.nomadtree.core.NomadtreeException;
@@ -72,6 +73,9 @@ final class PageEncoder {
     TransactionIndexer.addRestored(derived, chunk);
     for (int i = 0; i < derived.getPutKeysCount(); i++) {
       valuesByKey.put(derived.getPutKeys(i), derived.getPutValues(i));
+    }
+    for (ByteString packed : derived.getPackedLocationsList()) {
+      PackedLocations.forEachEntry(packed, this::setValue);
     }
   }
 

@@ -1,5 +1,6 @@
 package io.nomadtree.server.shard;
 
+import io.nomadtree.core.codec.BigEndian;
 import io.nomadtree.protocol.CommittedOperation;
 import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.server.proto.AttemptKey;
@@ -52,7 +53,7 @@ public final class ShardKeys {
 
   private ShardKeys() {}
 
-  /** The indexes of transactions, each ordered by verdict timestamp. */
+  /** The indexes of transactions, each ordered by verdict timestamp. The ordinals are logged. */
   public enum TransactionIndex {
     ALL(0),
     AUTHOR(1),
@@ -76,12 +77,16 @@ public final class ShardKeys {
 
     /** Returns the prefix of the entries for {@code term}, which is empty in most indexes. */
     public byte[] getPrefix(String term) {
-      byte[] bytes = term.getBytes(StandardCharsets.UTF_8);
-      return new KeyBuilder(getPrefixOfAllTerms()).addInt(bytes.length).addBytes(bytes).build();
+      return startKey(term).build();
     }
 
     public byte[] getKey(String term, long timestamp) {
-      return new KeyBuilder(getPrefix(term)).addLong(timestamp).build();
+      return startKey(term).addLong(timestamp).build();
+    }
+
+    private KeyBuilder startKey(String term) {
+      byte[] bytes = term.getBytes(StandardCharsets.UTF_8);
+      return KeySpace.TRANSACTIONS.startKey().addByte(code).addInt(bytes.length).addBytes(bytes);
     }
   }
 
@@ -126,11 +131,15 @@ public final class ShardKeys {
   }
 
   public static byte[] getTransactionKey(TransactionId id) {
-    return KeySpace.TRANSACTION_IDS
-        .startKey()
-        .addLong(id.getHomeKey())
-        .addLong(id.getNonce())
-        .build();
+    return getTransactionKey(id.getHomeKey(), id.getNonce());
+  }
+
+  static byte[] getTransactionKey(long homeKey, long nonce) {
+    byte[] key = new byte[1 + 2 * Long.BYTES];
+    key[0] = (byte) KeySpace.TRANSACTION_IDS.getPrefixByte();
+    BigEndian.putLong(key, 1, homeKey);
+    BigEndian.putLong(key, 1 + Long.BYTES, nonce);
+    return key;
   }
 
   public static byte[] getResolutionKey(TransactionId id) {

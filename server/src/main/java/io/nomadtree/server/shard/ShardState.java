@@ -279,6 +279,9 @@ public final class ShardState {
         installRules(writes.getPutValues(i));
       }
     }
+    for (int i = 0; i < writes.getPackedLocationsCount(); i++) {
+      PackedLocations.forEachEntry(writes.getPackedLocations(i), batch::put);
+    }
     for (ByteString deleted : writes.getDeletedKeysList()) {
       byte[] key = deleted.toByteArray();
       batch.delete(key);

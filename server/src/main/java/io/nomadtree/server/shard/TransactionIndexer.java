@@ -31,21 +31,18 @@ public final class TransactionIndexer {
   public static void addDecided(
       ShardWrites.Builder writes, StoredChunk chunk, List<Transaction> transactions) {
     long chunkTimestamp = TransactionStore.getTimestamp(chunk);
-    TransactionLocation.Builder location =
-        TransactionLocation.newBuilder().setChunkTimestamp(chunkTimestamp);
     ShardState.addPut(
         writes,
         ShardKeys.TransactionIndex.AUTHOR.getKey(
             chunk.getTransactions(0).getAuthor(), chunkTimestamp),
-        location.build());
+        TransactionLocation.newBuilder().setChunkTimestamp(chunkTimestamp).build());
+    PackedLocations locations =
+        new PackedLocations(
+            transactions.getFirst().getId().getHomeKey(), chunkTimestamp, transactions.size());
     for (int i = 0; i < transactions.size(); i++) {
-      Verdict verdict = chunk.getTransactions(i).getVerdict();
-      location
-          .setIndex(i)
-          .setFailureTimestamp(
-              verdict.getStatus() == VerdictStatus.COMMITTED ? 0 : verdict.getTimestamp());
-      addLocation(writes, chunk.getTransactions(i), transactions.get(i), location.build());
+      addLocation(locations, chunk.getTransactions(i), transactions.get(i));
     }
+    writes.addPackedLocations(locations.build());
     TransactionStore.addChunk(writes, chunk);
   }
 
@@ -103,38 +100,29 @@ public final class TransactionIndexer {
         writes, ShardKeys.getReplacedResolutionKey(record.getTransaction(), timestamp), record);
   }
 
-  /** Stores {@code location} under the transaction's ID, and in each index that lists it. */
+  /** Adds the transaction under its ID, and to each index that lists it. */
   private static void addLocation(
-      ShardWrites.Builder writes,
-      StoredTransaction stored,
-      Transaction transaction,
-      TransactionLocation location) {
-    TransactionId firstAttempt = transaction.getFirstAttempt();
-    ShardState.addPut(
-        writes,
-        ShardKeys.getTransactionKey(transaction.getId()),
-        transaction.hasFirstAttempt()
-            ? location.toBuilder().setFirstAttempt(firstAttempt).build()
-            : location);
+      PackedLocations locations, StoredTransaction stored, Transaction transaction) {
     long timestamp = stored.getVerdict().getTimestamp();
-    BiConsumer<ShardKeys.TransactionIndex, String> addIndexEntry =
-        (index, term) -> ShardState.addPut(writes, index.getKey(term, timestamp), location);
+    boolean hasFailed = stored.getVerdict().getStatus() != VerdictStatus.COMMITTED;
+    TransactionId firstAttempt = transaction.hasFirstAttempt() ? transaction.getFirstAttempt() : null;
+    locations.beginTransaction(transaction.getId(), hasFailed ? timestamp : 0, firstAttempt);
     String businessKey = transaction.getMetadata().getBusinessKey();
     if (!businessKey.isEmpty() && businessKey.length() <= Limits.MAX_METADATA_BYTES) {
-      addIndexEntry.accept(ShardKeys.TransactionIndex.BUSINESS_KEY, businessKey);
+      locations.addListing(ShardKeys.TransactionIndex.BUSINESS_KEY, businessKey, timestamp);
     }
-    if (location.getFailureTimestamp() != 0 && transaction.hasFirstAttempt()) {
-      addIndexEntry.accept(
-          ShardKeys.TransactionIndex.FAILED_RETRIES, TransactionIds.format(firstAttempt));
-    } else if (location.getFailureTimestamp() != 0
-        && transaction.getOmission() != Omission.UNRESOLVED_PATH) {
-      addIndexEntry.accept(ShardKeys.TransactionIndex.UNRESOLVED, "");
+    if (hasFailed && firstAttempt != null) {
+      locations.addListing(
+          ShardKeys.TransactionIndex.FAILED_RETRIES, TransactionIds.format(firstAttempt), timestamp);
+    } else if (hasFailed && transaction.getOmission() != Omission.UNRESOLVED_PATH) {
+      locations.addListing(ShardKeys.TransactionIndex.UNRESOLVED, "", timestamp);
     }
     if (!stored.getFirstAuthor().isEmpty()) {
-      addIndexEntry.accept(ShardKeys.TransactionIndex.AUTHOR, stored.getFirstAuthor());
+      locations.addListing(ShardKeys.TransactionIndex.AUTHOR, stored.getFirstAuthor(), timestamp);
     }
     if (stored.getUsedRecordedGrants()) {
-      addIndexEntry.accept(ShardKeys.TransactionIndex.RECORDED_GRANTS, "");
+      locations.addListing(ShardKeys.TransactionIndex.RECORDED_GRANTS, "", timestamp);
     }
+    locations.endTransaction();
   }
 }
