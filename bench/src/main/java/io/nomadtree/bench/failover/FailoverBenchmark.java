@@ -52,7 +52,8 @@ public final class FailoverBenchmark implements Callable<Integer> {
     NEW_TABLETS,
     FAILED_COPYSET,
     KILLED_NODE,
-    LOST_REGION;
+    LOST_REGION,
+DISTANT_REGIONS;
 
     Drill createDrill() {
       return switch (this) {
@@ -66,6 +67,7 @@ public final class FailoverBenchmark implements Callable<Integer> {
         case FAILED_COPYSET -> new FailedCopyset();
         case KILLED_NODE -> new NodeDrills.KilledNode();
         case LOST_REGION -> new NodeDrills.LostRegion();
+case DISTANT_REGIONS -> new DistantRegions();
       };
     }
 
