@@ -53,7 +53,7 @@ public final class FailoverBenchmark implements Callable<Integer> {
     FAILED_COPYSET,
     KILLED_NODE,
     LOST_REGION,
-DISTANT_REGIONS;
+    DISTANT_REGIONS;
 
     Drill createDrill() {
       return switch (this) {
@@ -67,7 +67,7 @@ DISTANT_REGIONS;
         case FAILED_COPYSET -> new FailedCopyset();
         case KILLED_NODE -> new NodeDrills.KilledNode();
         case LOST_REGION -> new NodeDrills.LostRegion();
-case DISTANT_REGIONS -> new DistantRegions();
+        case DISTANT_REGIONS -> new DistantRegions();
       };
     }
 

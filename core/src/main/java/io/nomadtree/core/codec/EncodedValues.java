@@ -1,6 +1,7 @@
 package io.nomadtree.core.codec;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.core.Values;

@@ -15,10 +15,12 @@ public record CounterConstraint(
 
   @SuppressWarnings("ReferenceEquality") // Most constraints are one instance.
   public CounterConstraint intersect(CounterConstraint other) {
-    return this == other ? this : new CounterConstraint(
-        min == null || (other.min != null && other.min.compareTo(min) > 0) ? other.min : min,
-        max == null || (other.max != null && other.max.compareTo(max) < 0) ? other.max : max,
-        isInteger || other.isInteger);
+    return this == other
+        ? this
+        : new CounterConstraint(
+            min == null || (other.min != null && other.min.compareTo(min) > 0) ? other.min : min,
+            max == null || (other.max != null && other.max.compareTo(max) < 0) ? other.max : max,
+            isInteger || other.isInteger);
   }
 
   public boolean isEmpty() {

@@ -28,7 +28,7 @@ final class RuleLocator {
   RuleLocator(PathRules root, Positions tree) {
     this.root = root;
     this.tree = tree;
-lastRules = root;
+    lastRules = root;
   }
 
   void clearCache() {

@@ -247,8 +247,6 @@ final class SegmentUploader {
         .thenApply(isCreated -> new Upload(entryCount, byteCount, isCreated));
   }
 
-  
-
   private void truncateQueue(long position, int entryCount, long byteCount) {
     uploadedPosition = position + entryCount;
     ArchiveUpdate.Builder update = ArchiveUpdate.newBuilder();

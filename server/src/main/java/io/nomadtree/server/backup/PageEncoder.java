@@ -1,6 +1,5 @@
 package io.nomadtree.server.backup;
 
-import io.nomadtree.server.shard.PackedLocations;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.nomadtree.core.NomadtreeException;
@@ -14,6 +13,7 @@ import io.nomadtree.server.proto.StoredChunk;
 import io.nomadtree.server.proto.TokenEndingList;
 import io.nomadtree.server.proto.TransactionLocation;
 import io.nomadtree.server.rpc.KeyRange;
+import io.nomadtree.server.shard.PackedLocations;
 import io.nomadtree.server.shard.ShardKeys;
 import io.nomadtree.server.shard.ShardState;
 import io.nomadtree.server.shard.TransactionIndexer;

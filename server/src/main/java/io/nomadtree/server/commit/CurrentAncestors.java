@@ -132,7 +132,7 @@ final class CurrentAncestors {
     }
     Header header = entry.history().getLatest();
     needs.addLock(facts.getPartition(header.parent()), Lock.READ);
-    return tree.confirmPositionByEdge(node, header) ? entry.history() : null;
+    return tree.getSlots().confirmPositionByEdge(node, header) ? entry.history() : null;
   }
 
   /**

@@ -1,9 +1,9 @@
 package io.nomadtree.server.commit;
 
-import io.nomadtree.core.codec.EncodedValues;
 import com.google.protobuf.ByteString;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.codec.Chunks;
+import io.nomadtree.core.codec.EncodedValues;
 import io.nomadtree.core.codec.InsertedFields;
 import io.nomadtree.core.codec.WireWriter;
 import io.nomadtree.protocol.Value;

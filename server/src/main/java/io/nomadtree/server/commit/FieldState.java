@@ -1,9 +1,9 @@
 package io.nomadtree.server.commit;
 
-import io.nomadtree.server.shard.Lock;
 import io.nomadtree.core.codec.DecodedOperation;
 import io.nomadtree.server.proto.LockTarget;
 import io.nomadtree.server.shard.FieldFact;
+import io.nomadtree.server.shard.Lock;
 import io.nomadtree.server.tree.FieldVersion;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -29,7 +29,7 @@ final class Planner {
   private Planner(List<QueuedTransaction> chunk, ReadSet facts, CompiledRules rules) {
     this.facts = facts;
     this.rules = rules;
-facts.plannedRules = rules.isEmpty() ? CompiledRules.NONE : rules;
+    facts.plannedRules = rules.isEmpty() ? CompiledRules.NONE : rules;
     needs = new ReadRequests(facts, QueuedTransaction.countOperations(chunk));
     nonces = new NonceSet(chunk.size());
   }
@@ -116,7 +116,7 @@ facts.plannedRules = rules.isEmpty() ? CompiledRules.NONE : rules;
       FieldState field = facts.getField(facts.getNode(access.node()), access.field());
       field.recordAccess(access);
       needs.addLock(field, Lock.forField(access, rules));
-field.planned = field.needed;
+      field.planned = field.needed;
       needs.addField(field, 1, access.isOverwrite() ? base : NodeHistory.LATEST);
     }
     planValue(access.operand());

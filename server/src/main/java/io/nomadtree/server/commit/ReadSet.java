@@ -1,7 +1,7 @@
 package io.nomadtree.server.commit;
 
-import io.nomadtree.core.rules.CompiledRules;
 import io.nomadtree.core.NodeId;
+import io.nomadtree.core.rules.CompiledRules;
 import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.server.proto.ChildrenFact;
 import io.nomadtree.server.proto.DetailFact;
@@ -72,7 +72,6 @@ final class ReadSet {
 
   /** Those that {@link Planner} has derived the locks on fields from. */
   CompiledRules plannedRules = CompiledRules.NONE;
-
 
   /** Whether {@link TreeFacts#readOptionalFacts} reads nothing. */
   boolean omitsOptionalFacts;

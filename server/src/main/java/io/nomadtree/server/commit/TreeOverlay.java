@@ -190,7 +190,7 @@ final class TreeOverlay implements TreeEffects {
       if (!tree.isNew(position.parent())) {
         needs.addLock(LockKey.ofSlot(slot), Lock.EXCLUSIVE);
       }
-      undoLog.add(tree.replaceSlot(slot, holder));
+      undoLog.add(tree.getSlots().replaceHolder(slot, holder));
     }
   }
 

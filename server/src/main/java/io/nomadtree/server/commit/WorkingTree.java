@@ -32,7 +32,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -68,7 +67,7 @@ final class WorkingTree implements TreeFacts {
   private final ReadRequests needs;
   private final LongPredicate isChunkNonce;
 
-  private final Map<Cell, NameHolders> slots = new HashMap<>();
+  private final NameSlots slots;
 
   private final FieldVersions versions;
   private final OverlayIndex overlay = new OverlayIndex(this);
@@ -100,6 +99,7 @@ final class WorkingTree implements TreeFacts {
     this.needs = needs;
     this.isChunkNonce = isChunkNonce;
     versions = new FieldVersions(this, facts, needs);
+    slots = new NameSlots(this, facts, needs);
     initializeNodes();
     for (int i = 0; i < facts.fields.size(); i++) {
       facts.fields.get(i).written = null;
@@ -119,12 +119,8 @@ final class WorkingTree implements TreeFacts {
     return overlay;
   }
 
-  /** Sets the overlay's holder of {@code slot}, and returns the action that undoes that. */
-  Runnable replaceSlot(Cell slot, Slot holder) {
-    Cell key = NameHolders.createKey(slot.node(), slot.name());
-    NameHolders previous = slots.getOrDefault(key, NameHolders.NONE);
-    slots.put(key, previous.withHolder(slot.name(), holder));
-    return () -> slots.put(key, previous);
+  NameSlots getSlots() {
+    return slots;
   }
 
   /** Records that {@code state} was just created under a live parent. */
@@ -204,7 +200,7 @@ final class WorkingTree implements TreeFacts {
       state.history = state.hasChunkNonce ? NodeHistory.EMPTY : history;
       state.initialFields = null;
       state.isAssumedAbsent = false;
-state.liveVersion = 0;
+      state.liveVersion = 0;
       state.lastCountedOperation = -1;
     }
   }
@@ -328,28 +324,7 @@ state.liveVersion = 0;
 
   @Override
   public Slot getSlot(NodeId parent, String name, boolean isTaking) {
-    Cell slot = new Cell(parent, name);
-    Slot holder = findLockedEdge(slot, isTaking);
-    // An edge from an earlier validity interval of an ensured parent has ended with it.
-    boolean isStale =
-        holder != null
-            && holder.child() != null
-            && slot.node().isEnsured()
-            && getHeader(slot.node()).creator().isAfter(getHeader(holder.child()).writer());
-    return holder == null || isStale ? Slot.UNUSED : holder;
-  }
-
-  /**
-   * Returns whether the parent's shard alone proves that {@code child} has the named {@code
-   * position}. The lock on the slot conflicts with each move, rename and end of that child.
-   */
-  boolean confirmPositionByEdge(NodeId child, Header position) {
-    // A stored edge of a parent that the overlay has reopened is from an earlier validity interval.
-    return !isInOverlay(getHeader(position.parent()).creator())
-        && new Slot(child, true)
-            .equals(
-                findLockedEdge(
-                    new Cell(position.parent(), position.name()), /* isTaking= */ false));
+    return slots.getSlot(parent, name, isTaking);
   }
 
   @Override
@@ -364,32 +339,9 @@ state.liveVersion = 0;
             .isPresent();
   }
 
-  private @Nullable Slot findLockedEdge(Cell slot, boolean isTaking) {
-    Cell key = NameHolders.createKey(slot.node(), slot.name());
-    Slot holder = slots.getOrDefault(key, NameHolders.NONE).findHolder(slot.name());
-    if (!isNew(slot.node())) {
-      // The attempt that creates the parent locks none of its slots, and can be visible on the
-      // child's shard first. A slot counts only once its parent exists.
-      getHeader(slot.node());
-      needs.addLock(LockKey.ofSlot(key), isTaking ? Lock.EXCLUSIVE : Lock.READ);
-      holder = holder != null ? holder : getStoredHolders(key).findHolder(slot.name());
-    }
-    return holder;
-  }
-
-  private NameHolders getStoredHolders(Cell key) {
-    return require(facts.slots, key, () -> needs.addQuery(new Query.Slot(key)));
-  }
-
   @Override
   public Collection<String> listSpellings(NodeId parent, String name) {
-    Cell key = NameHolders.createKey(parent, name);
-    Set<String> spellings = new TreeSet<>();
-    slots.getOrDefault(key, NameHolders.NONE).collectSpellings(spellings);
-    if (!isNew(parent)) {
-      getStoredHolders(key).collectSpellings(spellings);
-    }
-    return spellings;
+    return slots.listSpellings(parent, name);
   }
 
   @Override

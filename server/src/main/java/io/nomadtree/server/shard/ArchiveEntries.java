@@ -1,7 +1,7 @@
 package io.nomadtree.server.shard;
 
-import com.google.protobuf.WireFormat;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.WireFormat;
 import io.nomadtree.protocol.Resolution;
 import io.nomadtree.protocol.TimeCorrections;
 import io.nomadtree.server.proto.ArchiveEntry;

@@ -52,8 +52,8 @@ public final class ArchiveQueue {
   public record Range(List<byte[]> entries, long queuedBytes) {}
 
   /**
-   * Returns the entries from {@code position} on, until they reach {@code maxBytes} or
-   * {@code endPosition}. The list also ends at an entry that has left the queue.
+   * Returns the entries from {@code position} on, until they reach {@code maxBytes} or {@code
+   * endPosition}. The list also ends at an entry that has left the queue.
    */
   public Range readEntries(long position, long endPosition, long maxBytes) {
     List<byte[]> entries = new ArrayList<>();

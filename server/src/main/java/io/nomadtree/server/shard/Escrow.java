@@ -34,7 +34,12 @@ public record Escrow(
     boolean hasFallbacks) {
 
   /** The values are decimals. {@code operand} is the delta, which is absent for an expect. */
-  static Escrow of(Value operand, @Nullable Value min, @Nullable Value max, boolean hasFallback, CounterConstraint constraint) {
+  static Escrow of(
+      Value operand,
+      @Nullable Value min,
+      @Nullable Value max,
+      boolean hasFallback,
+      CounterConstraint constraint) {
     BigDecimal delta = Values.toNumber(operand);
     BigDecimal lowerBound = min == null ? null : Values.toNumber(min);
     return new Escrow(
@@ -42,7 +47,8 @@ public record Escrow(
         delta.max(BigDecimal.ZERO),
         lowerBound,
         max == null ? null : Values.toNumber(max),
-        lowerBound == null ? null : lowerBound.subtract(delta), constraint,
+        lowerBound == null ? null : lowerBound.subtract(delta),
+        constraint,
         delta.scale() > 0 && delta.stripTrailingZeros().scale() > 0,
         hasFallback);
   }
@@ -54,7 +60,8 @@ public record Escrow(
 
   static Escrow read(PackedReader input, boolean isExtended, boolean hasFallbacks) {
     return new Escrow(
-        Decimals.parse(input.readText()),Decimals.parse(input.readText()),
+        Decimals.parse(input.readText()),
+        Decimals.parse(input.readText()),
         parse(input.readText()),
         parse(input.readText()),
         parse(input.readText()),

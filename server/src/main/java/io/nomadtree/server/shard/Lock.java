@@ -36,7 +36,8 @@ public record Lock(LockMode mode, @Nullable Escrow escrow) {
   /** Returns the lock that {@code access} needs on its field, under the token's {@code rules}. */
   public static Lock forField(DecodedOperation.FieldAccess access, CompiledRules rules) {
     boolean isText = access.operand().hasText();
-    if (access.isOverwrite() || (isText && access.operand().getSerializedSize() > MAX_SHARED_TEXT_BYTES)) {
+    if (access.isOverwrite()
+        || (isText && access.operand().getSerializedSize() > MAX_SHARED_TEXT_BYTES)) {
       return EXCLUSIVE;
     }
     return switch (access.kind()) {
@@ -63,7 +64,12 @@ public record Lock(LockMode mode, @Nullable Escrow escrow) {
       DecodedOperation.FieldAccess access, CounterConstraint constraint) {
     return new Lock(
         LockMode.ESCROW,
-        Escrow.of(access.operand(), access.min(), access.max(), !access.otherwise().isEmpty(), constraint));
+        Escrow.of(
+            access.operand(),
+            access.min(),
+            access.max(),
+            !access.otherwise().isEmpty(),
+            constraint));
   }
 
   static Lock read(PackedReader input) {

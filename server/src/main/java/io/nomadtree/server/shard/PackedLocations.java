@@ -27,17 +27,18 @@ public final class PackedLocations {
   private static final TransactionIndex[] INDEXES = TransactionIndex.values();
 
   private final PackedWriter output;
-private final long homeKey;
+  private final long homeKey;
 
   PackedLocations(long homeKey, long chunkTimestamp, int transactionCount) {
     output = new PackedWriter(USUAL_TRANSACTION_BYTES * (1 + transactionCount));
     this.homeKey = homeKey;
-output.writeLong(homeKey);
+    output.writeLong(homeKey);
     output.writeLong(chunkTimestamp);
   }
 
   /** Starts the chunk's next transaction. {@code failureTimestamp} is 0 for a commit. */
-  void beginTransaction(TransactionId id, long failureTimestamp, @Nullable TransactionId firstAttempt) {
+  void beginTransaction(
+      TransactionId id, long failureTimestamp, @Nullable TransactionId firstAttempt) {
     if (id.getHomeKey() != homeKey) {
       throw new IllegalArgumentException(
           "transaction " + TransactionIds.format(id) + " is in a chunk of homeKey=" + homeKey);

@@ -1,11 +1,11 @@
 package io.nomadtree.server.shard;
 
-import io.nomadtree.core.codec.WireReader;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.UnsafeByteOperations;
 import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.core.Timestamps;
+import io.nomadtree.core.codec.WireReader;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.server.indexstore.IndexWriter;
 import io.nomadtree.server.proto.AttemptKey;
@@ -197,7 +197,7 @@ public final class ShardState {
 
   /** Returns the entry's {@link Decision} without its home writes. It copies none of the others. */
   private static ByteString sliceDecisionRecord(ByteString serializedEntry) {
-    
+
     WireReader decision = openField(serializedEntry, ShardEntry.DECISION_FIELD_NUMBER);
     ByteString content = decision.getBytes();
     WireReader field = decision.openMessage();

@@ -7,7 +7,6 @@ import io.nomadtree.protocol.Omission;
 import io.nomadtree.protocol.Resolution;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.TransactionId;
-import io.nomadtree.protocol.Verdict;
 import io.nomadtree.protocol.VerdictStatus;
 import io.nomadtree.server.proto.ShardWrites;
 import io.nomadtree.server.proto.StoredChunk;
@@ -17,7 +16,6 @@ import io.nomadtree.server.proto.TransactionLocation;
 import io.nomadtree.server.storage.Messages;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.BiConsumer;
 
 /** Writes decided transactions and resolutions with the entries that locate and list them. */
 public final class TransactionIndexer {
@@ -105,7 +103,8 @@ public final class TransactionIndexer {
       PackedLocations locations, StoredTransaction stored, Transaction transaction) {
     long timestamp = stored.getVerdict().getTimestamp();
     boolean hasFailed = stored.getVerdict().getStatus() != VerdictStatus.COMMITTED;
-    TransactionId firstAttempt = transaction.hasFirstAttempt() ? transaction.getFirstAttempt() : null;
+    TransactionId firstAttempt =
+        transaction.hasFirstAttempt() ? transaction.getFirstAttempt() : null;
     locations.beginTransaction(transaction.getId(), hasFailed ? timestamp : 0, firstAttempt);
     String businessKey = transaction.getMetadata().getBusinessKey();
     if (!businessKey.isEmpty() && businessKey.length() <= Limits.MAX_METADATA_BYTES) {
@@ -113,7 +112,9 @@ public final class TransactionIndexer {
     }
     if (hasFailed && firstAttempt != null) {
       locations.addListing(
-          ShardKeys.TransactionIndex.FAILED_RETRIES, TransactionIds.format(firstAttempt), timestamp);
+          ShardKeys.TransactionIndex.FAILED_RETRIES,
+          TransactionIds.format(firstAttempt),
+          timestamp);
     } else if (hasFailed && transaction.getOmission() != Omission.UNRESOLVED_PATH) {
       locations.addListing(ShardKeys.TransactionIndex.UNRESOLVED, "", timestamp);
     }

@@ -1,9 +1,9 @@
 package io.nomadtree.server.tree;
 
-import io.nomadtree.core.codec.WireReader;
 import com.google.protobuf.ByteString;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Values;
+import io.nomadtree.core.codec.WireReader;
 import io.nomadtree.protocol.Field;
 import io.nomadtree.protocol.Node;
 import io.nomadtree.protocol.Value;

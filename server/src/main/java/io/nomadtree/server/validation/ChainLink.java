@@ -40,9 +40,8 @@ public final class ChainLink {
   /** The index in the chunk, or a negative number for a stored predecessor. */
   final int position;
 
-  
-// Most transactions have no such outcomes, so each collection is created by its first element.
-Set<Integer> fallbackIndexes = Set.of();
+  // Most transactions have no such outcomes, so each collection is created by its first element.
+  Set<Integer> fallbackIndexes = Set.of();
 
   /** The writes of a resend that a release before 0.4.0 has superseded or recomputed. */
   Set<Integer> alteredIndexes = Set.of();

@@ -31,7 +31,11 @@ class EscrowTest {
   private static Escrow toEscrow(Add add, CounterConstraint constraint) {
     Value min = add.getMin().isEmpty() ? null : Values.ofDecimal(new BigDecimal(add.getMin()));
     return Escrow.of(
-        Values.ofDecimal(new BigDecimal(add.getDelta())), min, null, add.getOtherwiseCount() > 0, constraint);
+        Values.ofDecimal(new BigDecimal(add.getDelta())),
+        min,
+        null,
+        add.getOtherwiseCount() > 0,
+        constraint);
   }
 
   private static boolean canShare(int value, List<Add> adds) {
@@ -102,7 +106,8 @@ class EscrowTest {
   void orderSharesUnlessTheOtherHolderCanBreakItsRule(
       BigDecimal stock, String otherDelta, String otherMin, boolean expected) {
     Escrow order =
-        toEscrow(createAdd(-1, "0", true), new CounterConstraint(null, BigDecimal.valueOf(100), true));
+        toEscrow(
+            createAdd(-1, "0", true), new CounterConstraint(null, BigDecimal.valueOf(100), true));
     Escrow other = toEscrow(Add.newBuilder().setDelta(otherDelta).setMin(otherMin).build());
 
     assertThat(Escrow.canShare(List.of(order, other), () -> Values.ofDecimal(stock)))

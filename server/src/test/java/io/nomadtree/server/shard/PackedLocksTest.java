@@ -1,10 +1,10 @@
 package io.nomadtree.server.shard;
 
-import io.nomadtree.core.rules.CounterConstraint;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Values;
+import io.nomadtree.core.rules.CounterConstraint;
 import io.nomadtree.server.proto.LockMode;
 import io.nomadtree.server.tree.Cell;
 import java.math.BigDecimal;
@@ -29,7 +29,9 @@ class PackedLocksTest {
   @Test
   void coversWeakerLocksButNoEscrow() {
     Lock escrow =
-        new Lock(LockMode.ESCROW, Escrow.of(Values.ofDecimal(BigDecimal.ONE), null, null, true, CounterConstraint.NONE));
+        new Lock(
+            LockMode.ESCROW,
+            Escrow.of(Values.ofDecimal(BigDecimal.ONE), null, null, true, CounterConstraint.NONE));
 
     assertThat(Lock.WRITE.covers(Lock.READ, /* isPartition= */ true)).isTrue();
     assertThat(Lock.WRITE.covers(Lock.EXCLUSIVE, /* isPartition= */ true)).isFalse();
