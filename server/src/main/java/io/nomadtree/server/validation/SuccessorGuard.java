@@ -6,6 +6,7 @@ import io.nomadtree.core.view.MergePlan;
 import io.nomadtree.protocol.OperationKind;
 import io.nomadtree.server.tree.Cell;
 import io.nomadtree.server.tree.Header;
+import io.nomadtree.server.tree.NodeHistory;
 import io.nomadtree.server.tree.Writer;
 import java.util.Collection;
 import java.util.List;
@@ -116,12 +117,21 @@ record SuccessorGuard(
   /** The names of the survivor's children decide which nodes the merge combines. */
   private void checkNamesakes(NodeId survivor) {
     MissingFact.forEach(
-        listChangedChildren(survivor),
+        listChangedChildren(survivor).stream().filter(child -> wasChild(child, survivor)).toList(),
         child -> {
           for (Fact fact : Fact.listPosition(child)) {
             checkVersions(fact, version -> !isCreation(child, version.writer()));
           }
         });
+  }
+
+  /** Returns whether {@code node} has had {@code parent} at or after {@link #getSince}. */
+  private boolean wasChild(NodeId node, NodeId parent) {
+    NodeHistory history = tree.getHistory(node);
+    Header first = history.getAt(getSince());
+    return history.headers().stream()
+        .filter(header -> header.equals(first) || header.writer().timestamp() > getSince())
+        .anyMatch(header -> !header.isTombstone() && header.parent().equals(parent));
   }
 
   private boolean isCreation(NodeId node, Writer writer) {

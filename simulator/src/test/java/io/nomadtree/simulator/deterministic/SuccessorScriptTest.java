@@ -197,6 +197,27 @@ class SuccessorScriptTest extends ScriptedTestBase {
   }
 
   @Test
+  void mergeIgnoresALaterMoveOfAChildThatHadLeftTheSurvivor() {
+    share(tx -> tx.insert(bolt, "branch", Map.of()));
+    NodeId branch = findId("/east/bolt/branch");
+    commit(rep, tx -> tx.move(branch, west));
+    BackupOperator.Backup backup = createBackup();
+    // The addition makes the evaluation list the branch under each parent that it has had.
+    commit(
+        rep,
+        tx -> {
+          tx.add(branch, "visits", 1);
+          tx.mergeWithChildren(acme, bolt);
+        });
+    sync(office);
+    commit(office, tx -> tx.move(branch, NodeId.ROOT));
+
+    restoreAndSyncInOrder(backup, office, rep);
+
+    assertInboxIsEmpty();
+  }
+
+  @Test
   void mergeDoesNotReopenANamesakeThatWasDeletedLater() {
     shareEnsured(acme, "orders");
     NodeId namesake = shareEnsured(bolt, "orders");
