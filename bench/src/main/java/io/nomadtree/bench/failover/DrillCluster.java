@@ -32,8 +32,8 @@ import java.util.stream.Stream;
 final class DrillCluster implements Closeable {
   private static final int ZONE_COUNT = 3;
 
-  /** The load of the tree then ends the warm-up. */
-  private static final Duration WARM_UP_TIMEOUT = Duration.ofSeconds(25);
+  /** A whole warm-up takes about 80 s, and would double the time of a drill. */
+  private static final int WARM_UP_SECONDS = 25;
 
   private static final int MAX_CAUGHT_UP_LAG = 500;
 
@@ -42,7 +42,7 @@ final class DrillCluster implements Closeable {
   private final List<DelayProxy> proxies = new ArrayList<>();
 
   DrillCluster(Path path, Deployment deployment, List<String> cores, List<String> jvmOptions)
-      throws IOException, InterruptedException {
+      throws IOException {
     this.deployment = deployment;
     int nodeCount = deployment.nodeCount;
     ClusterLayout layout =
@@ -59,7 +59,7 @@ final class DrillCluster implements Closeable {
       insertProxies(directory, layout);
     }
     List<String> options = new ArrayList<>();
-    options.add("-D" + NodeMain.WARM_UP_SECONDS_PROPERTY + "=" + NodeMain.DEFAULT_WARM_UP_SECONDS);
+    options.add("-D" + NodeMain.WARM_UP_SECONDS_PROPERTY + "=" + WARM_UP_SECONDS);
     options.add("-XX:+AlwaysPreTouch");
     options.addAll(jvmOptions);
     String cpuList =
@@ -70,10 +70,7 @@ final class DrillCluster implements Closeable {
     nodes =
         LocalCluster.start(
             path, LocalClusterOptions.createDefault().withJvmOptions(options).withCpuList(cpuList));
-    long deadlineNanos = System.nanoTime() + WARM_UP_TIMEOUT.toNanos();
-    while (nodes.getStatus().isWarmingUp() && System.nanoTime() - deadlineNanos < 0) {
-      Thread.sleep(500);
-    }
+    nodes.awaitWarm();
   }
 
   /** Applies the round trip of the deployment. The tree is loaded without it, which is faster. */
@@ -89,7 +86,7 @@ final class DrillCluster implements Closeable {
   void restartNode(int nodeId) throws IOException {
     nodes.stopNode(nodeId);
     nodes.startNode(nodeId);
-    nodes.getClient().awaitStatus(status -> status.isHealthy() && isCaughtUp(status, nodeId));
+    nodes.getClient().awaitStatus(status -> status.isHealthy() && !status.isWarmingUp() && isCaughtUp(status, nodeId));
   }
 
   /** Returns how often a node has begun to lead a group. */

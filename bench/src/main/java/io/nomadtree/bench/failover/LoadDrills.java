@@ -61,16 +61,17 @@ final class LoadDrills {
     }
   }
 
-  /** One token uploads, and another then reads the price list, on 48 connections. */
+  /** One token uploads on 48 connections. Later another also reads the price list on 48. */
   static final class Floods extends Drill {
     private static final String SUBJECT = "flood";
     private static final int CONNECTION_COUNT = 48;
+    private static final int FLOOD_SECONDS = 7;
     private static final int INSERT_COUNT = 4000;
 
     private final List<SimulatedDevice> uploaders = new ArrayList<>();
 
     Floods() {
-      super(Deployment.THREE_NODES, 40);
+      super(Deployment.THREE_NODES, EVENT_START_SECONDS + 2 * FLOOD_SECONDS);
     }
 
     @Override
@@ -101,18 +102,25 @@ final class LoadDrills {
 
     @Override
     void runEvents(DrillRun run) throws Exception {
-      run.measureEvent(
-          "upload-flood",
-          EVENT_START_SECONDS,
-          0,
-          () -> Parallel.forEach(uploaders, CONNECTION_COUNT, HeavyDevices::commitOutbox));
+      // The nodes pace both floods, so each lasts at least until the storm ends.
+      int readStart = EVENT_START_SECONDS + FLOOD_SECONDS;
+      Parallel.runAll(
+          List.of(
+              () -> {
+                run.sleepUntil(EVENT_START_SECONDS);
+                Parallel.forEach(uploaders, CONNECTION_COUNT, HeavyDevices::commitOutbox);
+              },
+              () -> {
+                run.sleepUntil(readStart);
+                floodReads(run);
+              }));
       uploaders.forEach(SimulatedDevice::close);
-      double start = run.getSeconds() + 1;
-      run.sleepUntil(start);
-      // The nodes pace the reads, so that they can outlast the storm.
-      floodReads(run);
-      double end = run.getSeconds();
-      run.addRow("read-flood", waits -> waits.filterOverlapping(start, end).formatPercentiles());
+      run.addRow(
+          "upload-flood",
+          waits -> waits.filterOverlapping(EVENT_START_SECONDS, readStart).formatPercentiles());
+      run.addRow(
+          "read-and-upload-flood",
+          waits -> waits.filterOverlapping(readStart, stormSeconds).formatPercentiles());
     }
 
     private static void floodReads(DrillRun run) throws InterruptedException {

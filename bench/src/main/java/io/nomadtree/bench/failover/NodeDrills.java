@@ -44,10 +44,10 @@ final class NodeDrills {
     }
   }
 
-  /** Each node in turn gets SIGTERM, starts again and catches up. */
+  /** Two nodes in turn get SIGTERM, start again and become ready. A third would repeat the second. */
   static final class RollingRestart extends Drill {
     RollingRestart() {
-      super(Deployment.TWO_OF_THREE_NODES, 70);
+      super(Deployment.TWO_OF_THREE_NODES, 90);
     }
 
     @Override
@@ -57,9 +57,8 @@ final class NodeDrills {
           EVENT_START_SECONDS,
           stormSeconds,
           () -> {
-            for (int nodeId : run.nodes.getNodeIds()) {
-              run.cluster.restartNode(nodeId);
-            }
+            run.cluster.restartNode(1);
+            run.cluster.restartNode(2);
           });
     }
   }

@@ -48,6 +48,7 @@ public final class ApiServer implements AutoCloseable {
           .setInitialBufferSize(USUAL_HEADER_BYTES);
   private final ExecutorService codecPool;
   private final ApiLimits limits;
+  private final Admission admission;
   private final ConnectionTable connections;
   private final RequestRouter router;
   private final NodeMetrics metrics = new NodeMetrics();
@@ -60,7 +61,7 @@ public final class ApiServer implements AutoCloseable {
     this.limits = limits;
     connections = new ConnectionTable(limits.maxConnections());
     codecPool = startCodecPool(threadCount + 1);
-    Admission admission =
+    admission =
         new Admission(limits, () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()));
     admission.exportGauges(metrics);
     runPeriodically(admission::applyTimeouts, PERMIT_EXPIRY_INTERVAL_MILLIS);
@@ -79,6 +80,11 @@ public final class ApiServer implements AutoCloseable {
             routes,
             new Exchange.Resources(
                 tokenVerifier, admission, connections, limits, codecPool, metrics));
+  }
+
+  /** Returns the syncs that work or wait for their turn, without those that only send a page. */
+  public int countSyncs() {
+    return admission.getWorkQueue().countUnfinished();
   }
 
   /** Returns what {@code GET /metrics} serves. */

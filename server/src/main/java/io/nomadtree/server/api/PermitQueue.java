@@ -82,6 +82,11 @@ final class PermitQueue {
         && activePermits.size() + expiredPermits.size() < maxHeldCount;
   }
 
+  /** Returns the permits that work or wait. */
+  synchronized int countUnfinished() {
+    return activePermits.size() + waiterCount;
+  }
+
   synchronized int getWaiterCount() {
     return waiterCount;
   }

@@ -46,6 +46,7 @@ import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -68,6 +69,8 @@ final class Node implements AutoCloseable {
   private final Deque<AutoCloseable> shutdownSteps = new ArrayDeque<>();
 
   private volatile Supplier<StatusResponse> statusSource = StatusResponse::getDefaultInstance;
+
+  private volatile IntSupplier syncCountSource = () -> 0;
 
   private Node(NodeConfiguration configuration) {
     this.configuration = configuration;
@@ -108,6 +111,10 @@ final class Node implements AutoCloseable {
 
   StatusResponse getStatus() {
     return statusSource.get();
+  }
+
+  int countSyncs() {
+    return syncCountSource.getAsInt();
   }
 
   /** Finishes the requests in progress, hands over the leaderships, and closes the storage. */
@@ -248,6 +255,7 @@ final class Node implements AutoCloseable {
     api.getMetrics().addPageCache(service.getReadServices().pages());
     api.getMetrics().addTraffic(service.getTopology()::countCalls, connections::getMessageCount);
     monitor.start(api.getMetrics().getApi());
+    syncCountSource = api::countSyncs;
     beforeListening.accept(this);
     api.listen(new InetSocketAddress(listenAddress, member.apiPort()), tls);
     shutdownSteps.add(() -> api.drainRequests(DRAIN_TIMEOUT));

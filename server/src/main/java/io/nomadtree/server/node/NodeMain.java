@@ -1,17 +1,12 @@
 package io.nomadtree.server.node;
 
-import io.nomadtree.protocol.ReplicaStatus;
 import io.nomadtree.server.runtime.Failures;
 import io.nomadtree.server.runtime.NativeLibraries;
 import io.nomadtree.server.runtime.SystemEnvironment;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.util.List;
 import java.util.Locale;
-import java.util.concurrent.locks.LockSupport;
-import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -25,10 +20,6 @@ public final class NodeMain {
 
   public static final int DEFAULT_WARM_UP_SECONDS = 180;
 
-  private static final int BUSY_UPLOADS_PER_SECOND = 10;
-  private static final int SYNC_COUNT_BEFORE_LISTENING = 300;
-  private static final long MAX_LISTEN_DELAY_SECONDS = 10;
-  private static final Duration LISTEN_POLL_INTERVAL = Duration.ofMillis(20);
   private static final Logger LOGGER = LoggerFactory.getLogger(NodeMain.class);
 
   private NodeMain() {}
@@ -74,7 +65,11 @@ public final class NodeMain {
               environment,
               () -> new NodeMarker(configurationFile, configuration),
               foundsCluster,
-              starting -> startWarmUp(starting, configuration, environment, warmUpSeconds));
+              starting -> {
+                if (warmUpSeconds > 0) {
+                  new WarmUpRunner(starting, configuration, environment, warmUpSeconds).start();
+                }
+              });
     } catch (IOException | RuntimeException e) {
       if (logFile != null) {
         LOGGER.error("Cannot start", e);
@@ -97,69 +92,6 @@ public final class NodeMain {
       SystemEnvironment.haltProcess(failure);
     }
     LOGGER.error("Thread {} failed", thread.getName(), failure);
-  }
-
-  /**
-   * Returns when the node should accept requests. A device leaves a closed port at once, whereas
-   * the first syncs of a new JVM take about a second. But a node that leads is needed regardless.
-   */
-  private static void startWarmUp(
-      Node node,
-      NodeConfiguration configuration,
-      SystemEnvironment environment,
-      int timeoutSeconds) {
-    if (timeoutSeconds <= 0) {
-      return;
-    }
-    LOGGER.info("Warming up for at most {} s", timeoutSeconds);
-    long startNanos = System.nanoTime();
-    LongSupplier elapsedSeconds =
-        () -> Duration.ofNanos(System.nanoTime() - startNanos).toSeconds();
-    WarmUp warmUp =
-        new WarmUp(
-            configuration.dataDirectory().resolve(".warm-up"),
-            configuration.tls() != null,
-            () -> elapsedSeconds.getAsLong() >= timeoutSeconds || isBusy(node));
-    Thread.ofPlatform()
-        .daemon()
-        .name("warm-up")
-        .start(
-            () -> {
-              try {
-                runWarmUp(warmUp, startNanos);
-              } finally {
-                environment.setWarmingUp(false);
-              }
-            });
-    while (environment.isWarmingUp()
-        && warmUp.getSyncCount() < SYNC_COUNT_BEFORE_LISTENING
-        && elapsedSeconds.getAsLong() < MAX_LISTEN_DELAY_SECONDS
-        && isFollower(node)) {
-      LockSupport.parkNanos(LISTEN_POLL_INTERVAL.toNanos());
-    }
-  }
-
-  /** Returns whether the node has replicas, and leads none. */
-  private static boolean isFollower(Node node) {
-    List<ReplicaStatus> replicas = node.getStatus().getReplicasList();
-    return !replicas.isEmpty() && replicas.stream().noneMatch(ReplicaStatus::getServing);
-  }
-
-  private static void runWarmUp(WarmUp warmUp, long startNanos) {
-    warmUp.run().ifPresent(cause -> LOGGER.warn("The warm-up is incomplete: {}", cause));
-    LOGGER.info(
-        "The warm-up ended after {} s, with {} sample syncs and {} commits",
-        Duration.ofNanos(System.nanoTime() - startNanos).toSeconds(),
-        warmUp.getSyncCount(),
-        warmUp.getCommitCount());
-  }
-
-  /** Real uploads then warm the node up, and need its cores. */
-  private static boolean isBusy(Node node) {
-    return node.getStatus().getReplicasList().stream()
-            .mapToInt(ReplicaStatus::getUploadsPerSecond)
-            .sum()
-        >= BUSY_UPLOADS_PER_SECOND;
   }
 
   private static void stopNode(Node node) {

@@ -41,6 +41,7 @@ final class WarmUp {
 
   private final Path directory;
   private final boolean usesTls;
+  private final BooleanSupplier isPaused;
   private final BooleanSupplier isCancelled;
   private final AtomicInteger syncCount = new AtomicInteger();
   private final AtomicInteger commitCount = new AtomicInteger();
@@ -49,9 +50,11 @@ final class WarmUp {
 
   /**
    * @param directory is deleted before and after the run; its parent must exist
+   * @param isPaused is polled, and is true while the real node needs the cores
    * @param isCancelled is polled, and must become true at some time
    */
-  WarmUp(Path directory, boolean usesTls, BooleanSupplier isCancelled) {
+  WarmUp(Path directory, boolean usesTls, BooleanSupplier isPaused, BooleanSupplier isCancelled) {
+    this.isPaused = isPaused;
     this.directory = directory;
     this.usesTls = usesTls;
     this.isCancelled = isCancelled;
@@ -71,6 +74,9 @@ final class WarmUp {
     try {
       DurableFiles.deleteRecursively(directory);
       checkResources();
+      if (!awaitTurn()) {
+        return Optional.empty();
+      }
       try (ScratchCluster cluster = new ScratchCluster(directory, usesTls)) {
         cluster.startNodes(this::recordFailure);
         while (!cluster.isServing() && !shouldStop()) {
@@ -147,8 +153,11 @@ final class WarmUp {
   }
 
   private void runClient(SampleFleet fleet) {
-    while (!isComplete && !shouldStop()) {
+    while (!isComplete) {
       try {
+        if (!awaitTurn()) {
+          return;
+        }
         for (var verdict : fleet.syncNextDevice()) {
           if (verdict.getStatus() == VerdictStatus.COMMITTED) {
             commitCount.incrementAndGet();
@@ -162,6 +171,17 @@ final class WarmUp {
         }
       }
     }
+  }
+
+  /** Waits while the run is paused, and returns whether it goes on. */
+  private boolean awaitTurn() throws InterruptedException {
+    while (!shouldStop()) {
+      if (!isPaused.getAsBoolean()) {
+        return true;
+      }
+      Thread.sleep(POLL_INTERVAL);
+    }
+    return false;
   }
 
   private boolean shouldStop() {

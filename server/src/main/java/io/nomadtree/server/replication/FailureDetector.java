@@ -32,7 +32,7 @@ final class FailureDetector {
   private static final long MAX_EXTENSION_MILLIS =
       RaftTimers.HEARTBEAT_TIMEOUT_MILLIS - TIMEOUT_MILLIS;
 
-  /** A longer wait for a core means an overloaded host, where a collection can take seconds. */
+  /** A longer wait for other processes means an overloaded host, where a collection can take seconds. */
   private static final long MAX_HEALTHY_WAKE_UP_MICROS = 400;
 
   private static final long EXTENSION_MILLIS_PER_WAKE_UP_MILLI = 500;
@@ -107,7 +107,7 @@ final class FailureDetector {
     long nowMillis = environment.getMonotonicMillis();
     long stallMillis = Math.max(0, nowMillis - lastTickMillis - MAX_TICK_MILLIS);
     lastTickMillis = nowMillis;
-    long excessMicros = environment.getWakeUpMicros() - MAX_HEALTHY_WAKE_UP_MICROS;
+    long excessMicros = environment.measureStarvationMicros() - MAX_HEALTHY_WAKE_UP_MICROS;
     long neededMillis = excessMicros * EXTENSION_MILLIS_PER_WAKE_UP_MILLI / 1000;
     if (neededMillis >= MAX_EXTENSION_MILLIS) {
       severeOverloadEndMillis = nowMillis + SEVERE_OVERLOAD_MILLIS;

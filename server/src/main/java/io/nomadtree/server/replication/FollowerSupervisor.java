@@ -4,6 +4,8 @@ import io.nomadtree.server.replication.proto.RejoinRequest;
 import io.nomadtree.server.replication.proto.RejoinResponse;
 import io.nomadtree.server.replication.proto.ReplicaMessage;
 import io.nomadtree.server.replication.proto.SnapshotAck;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -12,6 +14,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -42,6 +45,9 @@ final class FollowerSupervisor {
 
   /** The commit index at the last tick. A follower that has it now keeps up. */
   private long recentCommitIndex = Long.MAX_VALUE;
+
+  /** The same at the tick before. A standby has it even directly after a tick. */
+  private long earlierCommitIndex = Long.MAX_VALUE;
 
   FollowerSupervisor(
       ReplicaContext context,
@@ -82,6 +88,7 @@ final class FollowerSupervisor {
       }
     }
     if (session != null) {
+      earlierCommitIndex = recentCommitIndex;
       recentCommitIndex = log.getCommitIndex();
       reconfigurer.advance(session, currentNodeIds);
       leaderPlacer.tick(currentNodeIds);
@@ -139,15 +146,23 @@ final class FollowerSupervisor {
     }
   }
 
-  /** Transfers the leadership to the most advanced responsive follower, preferably a warm one. */
+  /**
+   * Transfers the leadership to a responsive follower, preferably a warm one that keeps up. Among
+   * equals the group's ID decides, so that the groups of one node go to different followers.
+   */
   CompletableFuture<?> transferLeadership() {
-    return driver.getFollowers().stream()
-        .filter(follower -> membership.isVoter(follower.getNodeId()))
-        .filter(follower -> follower.getMillisSinceResponse() < RESPONSIVE_MILLIS)
+    List<FollowerTracker> candidates =
+        driver.getFollowers().stream()
+            .filter(follower -> membership.isVoter(follower.getNodeId()))
+            .filter(follower -> follower.getMillisSinceResponse() < RESPONSIVE_MILLIS)
+            .collect(Collectors.toCollection(ArrayList::new));
+    Collections.rotate(candidates, context.groupId());
+    return candidates.stream()
         .max(
             Comparator.comparing(
                     (FollowerTracker follower) -> follower.isCaughtUp() && !follower.isWarmingUp())
-                .thenComparingLong(FollowerTracker::getMatchIndex))
+                .thenComparingLong(
+                    follower -> Math.min(follower.getMatchIndex(), earlierCommitIndex)))
         .<CompletableFuture<?>>map(follower -> driver.transferLeadership(follower.getNodeId()))
         .orElse(CompletableFuture.completedFuture(null));
   }

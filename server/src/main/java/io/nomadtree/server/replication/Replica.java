@@ -55,7 +55,7 @@ final class Replica implements ReplicatedLog {
   private volatile boolean isTickPending;
   private volatile @Nullable IdlePeriod idlePeriod;
   private volatile @Nullable CommitWitness witness;
-  private volatile LogStatus status = new LogStatus(0, 0, 0, 0, "the recovery of its store", null);
+  private volatile LogStatus status = new LogStatus(0, 0, 0, 0, RECOVERY_WAIT, null);
 
   Replica(
       ReplicaContext context,
@@ -453,7 +453,7 @@ final class Replica implements ReplicatedLog {
     }
     return log.isHalted()
         ? "a restore into a new cluster, because 'cluster salvage' has halted this node for good"
-        : "the recovery of its store";
+        : RECOVERY_WAIT;
   }
 
   /** Follows every task with {@link ActiveReplica#advance}, so no part calls back into another. */

@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
  * for that term. No future fails for another reason.
  */
 public interface ReplicatedLog {
+  /** What a replica waits for while it opens its store and replays its log. */
+  String RECOVERY_WAIT = "the recovery of its store";
+
   /**
    * Appends {@code entry}, and completes after it is durable on a majority and has been applied
    * here. The entry is applied only if it entered the log in {@code term}, and entries are applied

@@ -23,6 +23,12 @@ public interface Environment {
   /** Returns how long a thread that is woken has recently waited for a core. */
   long getWakeUpMicros();
 
+  /**
+   * Returns the lasting part of that wait which other processes cause. Each call takes a sample, so
+   * one scheduler calls it, about ten times a second.
+   */
+  long measureStarvationMicros();
+
   /** Returns how long a task has hung in a system call, or 0 if none has for 20 s. */
   int getHungTaskMillis();
 

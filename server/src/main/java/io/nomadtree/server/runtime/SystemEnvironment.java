@@ -25,6 +25,8 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
   private static final int TASK_FAILURE_EXIT_CODE = 70;
   private static final long CLOSE_TIMEOUT_MILLIS = 5_000;
 
+  private static final OperatingSystemMXBean SYSTEM =
+      (OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
   private static final SecureRandom SEED_SOURCE = new SecureRandom();
   private static final ThreadLocal<SplittableRandom> RANDOM =
       ThreadLocal.withInitial(() -> new SplittableRandom(SEED_SOURCE.nextLong()));
@@ -39,6 +41,7 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
   private final WorkerPool workers = new WorkerPool(poller, System::nanoTime, this::runTask);
   private final HungTaskDetector hungTasks = new HungTaskDetector();
   private final WorkerPool.TaskQueue schedulerQueue;
+  private final StarvationMeter starvation;
   private final Executor commitPool;
   private final Executor bulkPool;
   private final int bulkThreadCount;
@@ -53,6 +56,7 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
   public SystemEnvironment(Consumer<Throwable> failureHandler) {
     this.failureHandler = failureHandler;
     int coreCount = Runtime.getRuntime().availableProcessors();
+    starvation = new StarvationMeter(coreCount, System.nanoTime(), SYSTEM.getProcessCpuTime());
     timers.setRemoveOnCancelPolicy(true);
     timers.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
     // Without a limit, so that a scheduler that blocks never stops another.
@@ -83,7 +87,7 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
   @Override
   public double measureCpuLoad() {
     // The first call, and a platform without the figure, give a negative number or NaN.
-    double load = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getCpuLoad();
+    double load = SYSTEM.getCpuLoad();
     return load > 0 ? load : 0;
   }
 
@@ -95,6 +99,11 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
   @Override
   public long getWakeUpMicros() {
     return TimeUnit.NANOSECONDS.toMicros(workers.getMeanWakeUpNanos());
+  }
+
+  @Override
+  public long measureStarvationMicros() {
+    return starvation.addSample(System.nanoTime(), SYSTEM.getProcessCpuTime(), getWakeUpMicros());
   }
 
   @Override

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -26,7 +28,7 @@ class WarmUpTest {
     Path scratchDirectory = dataDirectory.resolve("scratch");
     Path leftover = Files.createDirectories(scratchDirectory.resolve("node-1"));
     Files.writeString(leftover.resolve("identity.json"), "of a killed process");
-    warmUp = new WarmUp(scratchDirectory, usesTls, () -> warmUp.getSyncCount() >= SYNC_COUNT);
+    warmUp = new WarmUp(scratchDirectory, usesTls, () -> false, () -> warmUp.getSyncCount() >= SYNC_COUNT);
 
     assertThat(warmUp.run()).isEmpty();
 
@@ -37,9 +39,30 @@ class WarmUpTest {
   }
 
   @Test
+  void runsNothingWhileItIsPaused() {
+    AtomicInteger pollCount = new AtomicInteger();
+    Path scratchDirectory = dataDirectory.resolve("scratch");
+    BooleanSupplier isPaused =
+        () -> {
+          assertThat(scratchDirectory).doesNotExist();
+          pollCount.incrementAndGet();
+          return true;
+        };
+    warmUp =
+        new WarmUp(
+            scratchDirectory,
+            false,
+            isPaused,
+            () -> pollCount.get() >= 3 || warmUp.getSyncCount() > 0);
+
+    assertThat(warmUp.run()).isEmpty();
+    assertThat(warmUp.getSyncCount()).isZero();
+  }
+
+  @Test
   void reportsAFailureInsteadOfThrowing() throws IOException {
     Path regularFile = Files.writeString(dataDirectory.resolve("file"), "");
-    warmUp = new WarmUp(regularFile.resolve("scratch"), false, () -> false);
+    warmUp = new WarmUp(regularFile.resolve("scratch"), false, () -> false, () -> false);
 
     assertThat(warmUp.run()).isPresent();
     assertThat(warmUp.getSyncCount()).isZero();

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Elections and commit latency. All durations are virtual, so they are exact for a seed. */
@@ -133,6 +134,20 @@ class FailoverTest {
 
       assertThat(group.awaitLeaderAfter(term).getNodeId()).isEqualTo(5 - warmingNodeId);
     }
+  }
+
+  @Test
+  void spreadsItsLeadershipsOverTheFollowersWhenItStops() {
+    Simulation other = new Simulation(1);
+    SimulatedCluster groups = new SimulatedCluster(other, 3, 6, TINY_OPTIONS);
+    other.runFor(10_000);
+
+    other.await(groups.getReplication(1).stop(), TIMEOUT_MILLIS);
+    other.runFor(200);
+
+    assertThat(IntStream.rangeClosed(1, 6))
+        .map(groupId -> groups.findLeader(groupId).orElseThrow().getNodeId())
+        .containsExactlyInAnyOrder(2, 2, 2, 3, 3, 3);
   }
 
   @Test

@@ -107,6 +107,11 @@ public final class SimulatedProcess implements Environment, Transport {
     return wakeUpMicros;
   }
 
+  @Override
+  public long measureStarvationMicros() {
+    return wakeUpMicros;
+  }
+
   /** Sets what the process measures. It slows nothing down. */
   public void setWakeUpMicros(long value) {
     wakeUpMicros = value;
