@@ -24,6 +24,11 @@ abstract class Drill {
     return 0;
   }
 
+  /** Returns the limit of each warm-up. A whole one takes about 80 s. */
+  int getWarmUpSeconds() {
+    return 25;
+  }
+
   /** Edits the settings that override the simulator's workload. */
   void configureWorkload(ObjectNode settings) {}
 

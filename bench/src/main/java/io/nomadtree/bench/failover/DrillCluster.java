@@ -32,18 +32,15 @@ import java.util.stream.Stream;
 final class DrillCluster implements Closeable {
   private static final int ZONE_COUNT = 3;
 
-  /** A whole warm-up takes about 80 s, and would double the time of a drill. */
-  private static final int WARM_UP_SECONDS = 25;
-
   private static final int MAX_CAUGHT_UP_LAG = 500;
 
   final LocalCluster nodes;
   private final Deployment deployment;
   private final List<DelayProxy> proxies = new ArrayList<>();
 
-  DrillCluster(Path path, Deployment deployment, List<String> cores, List<String> jvmOptions)
+  DrillCluster(Path path, Drill drill, List<String> cores, List<String> jvmOptions)
       throws IOException {
-    this.deployment = deployment;
+    deployment = drill.deployment;
     int nodeCount = deployment.nodeCount;
     ClusterLayout layout =
         Ports.createLayout(
@@ -59,7 +56,7 @@ final class DrillCluster implements Closeable {
       insertProxies(directory, layout);
     }
     List<String> options = new ArrayList<>();
-    options.add("-D" + NodeMain.WARM_UP_SECONDS_PROPERTY + "=" + WARM_UP_SECONDS);
+    options.add("-D" + NodeMain.WARM_UP_SECONDS_PROPERTY + "=" + drill.getWarmUpSeconds());
     options.add("-XX:+AlwaysPreTouch");
     options.addAll(jvmOptions);
     String cpuList =

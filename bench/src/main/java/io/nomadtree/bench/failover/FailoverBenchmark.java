@@ -164,7 +164,7 @@ public final class FailoverBenchmark implements Callable<Integer> {
         new DrillRun.Cores(
             cores.subList(0, serverCoreCount), cores.subList(serverCoreCount, cores.size()));
     try (DrillCluster cluster =
-        new DrillCluster(path, drill.deployment, split.server(), jvmOptions)) {
+        new DrillCluster(path, drill, split.server(), jvmOptions)) {
       DrillRun run = new DrillRun(drill, cluster, workload, split);
       Report report =
           Simulation.run(

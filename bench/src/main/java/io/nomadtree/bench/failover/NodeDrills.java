@@ -1,6 +1,7 @@
 package io.nomadtree.bench.failover;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.nomadtree.server.node.NodeMain;
 import io.nomadtree.simulator.device.Parallel;
 import java.io.IOException;
 import java.util.Locale;
@@ -118,6 +119,12 @@ final class NodeDrills {
       return 500;
     }
 
+    /** The storm has no ramp. */
+    @Override
+    int getWarmUpSeconds() {
+      return NodeMain.DEFAULT_WARM_UP_SECONDS;
+    }
+
     @Override
     void configureWorkload(ObjectNode settings) {
       settings.withObjectProperty("tree").put("accountsPerTerritory", 25);
@@ -131,6 +138,9 @@ final class NodeDrills {
       run.sleepUntil(stormSeconds / 2.0 + 10);
       run.nodes.startNode(nodeId);
       run.addRow("killed-node", Waits::formatPercentiles);
+      run.addRow(
+          "second-half",
+          waits -> waits.filterOverlapping(stormSeconds / 2.0, stormSeconds).formatPercentiles());
     }
   }
 
