@@ -83,7 +83,10 @@ final class DrillCluster implements Closeable {
   void restartNode(int nodeId) throws IOException {
     nodes.stopNode(nodeId);
     nodes.startNode(nodeId);
-    nodes.getClient().awaitStatus(status -> status.isHealthy() && !status.isWarmingUp() && isCaughtUp(status, nodeId));
+    nodes
+        .getClient()
+        .awaitStatus(
+            status -> status.isHealthy() && !status.isWarmingUp() && isCaughtUp(status, nodeId));
   }
 
   /** Returns how often a node has begun to lead a group. */

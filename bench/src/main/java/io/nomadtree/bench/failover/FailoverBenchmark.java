@@ -86,6 +86,9 @@ public final class FailoverBenchmark implements Callable<Integer> {
   @Option(names = "--cores", hidden = true, required = true, split = ",")
   private List<String> cores;
 
+  @Option(names = "--next-class-path", hidden = true)
+  private @Nullable String nextClassPath;
+
   @Option(names = "--server-core-count", description = "The other cores run the devices.")
   private int serverCoreCount = 12;
 
@@ -125,17 +128,24 @@ public final class FailoverBenchmark implements Callable<Integer> {
           "--server-core-count=%d must be from 1 to %d"
               .formatted(serverCoreCount, cores.size() - 1));
     }
+    if (nextClassPath != null) {
+      measureDrill("rolling-upgrade", new RollingUpgrade(nextClassPath));
+      return 0;
+    }
     for (DrillName name : drillNames) {
-      Drill drill = name.createDrill();
-      int rate =
-          drill.getFixedRate() > 0
-              ? drill.getFixedRate()
-              : (int) (loadShare * getSaturatedRate(drill.deployment));
-      if (!skipsDrills) {
-        printResult(name, runDrill(name.toString(), drill, rate), rate);
-      }
+      measureDrill(name.toString(), name.createDrill());
     }
     return 0;
+  }
+
+  private void measureDrill(String name, Drill drill) throws IOException, InterruptedException {
+    int rate =
+        drill.getFixedRate() > 0
+            ? drill.getFixedRate()
+            : (int) (loadShare * getSaturatedRate(drill.deployment));
+    if (!skipsDrills) {
+      printResult(name, runDrill(name, drill, rate), rate);
+    }
   }
 
   private static String formatName(Enum<?> value) {
@@ -163,8 +173,7 @@ public final class FailoverBenchmark implements Callable<Integer> {
     DrillRun.Cores split =
         new DrillRun.Cores(
             cores.subList(0, serverCoreCount), cores.subList(serverCoreCount, cores.size()));
-    try (DrillCluster cluster =
-        new DrillCluster(path, drill, split.server(), jvmOptions)) {
+    try (DrillCluster cluster = new DrillCluster(path, drill, split.server(), jvmOptions)) {
       DrillRun run = new DrillRun(drill, cluster, workload, split);
       Report report =
           Simulation.run(
@@ -220,7 +229,7 @@ public final class FailoverBenchmark implements Callable<Integer> {
             .toArray(Path[]::new));
   }
 
-  private void printResult(DrillName name, DrillRun run, int rate) {
+  private void printResult(String name, DrillRun run, int rate) {
     Waits waits = run.getReturningWaits();
     System.out.printf(
         Locale.ROOT,

@@ -45,7 +45,9 @@ final class NodeDrills {
     }
   }
 
-  /** Two nodes in turn get SIGTERM, start again and become ready. A third would repeat the second. */
+  /**
+   * Two nodes in turn get SIGTERM, start again and become ready. A third would repeat the second.
+   */
   static final class RollingRestart extends Drill {
     RollingRestart() {
       super(Deployment.TWO_OF_THREE_NODES, 90);

@@ -61,8 +61,7 @@ public final class ApiServer implements AutoCloseable {
     this.limits = limits;
     connections = new ConnectionTable(limits.maxConnections());
     codecPool = startCodecPool(threadCount + 1);
-    admission =
-        new Admission(limits, () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()));
+    admission = new Admission(limits, () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()));
     admission.exportGauges(metrics);
     runPeriodically(admission::applyTimeouts, PERMIT_EXPIRY_INTERVAL_MILLIS);
     DescriptorBudget descriptors = DescriptorBudget.createForProcess(limits.maxConnections());

@@ -32,7 +32,10 @@ final class FailureDetector {
   private static final long MAX_EXTENSION_MILLIS =
       RaftTimers.HEARTBEAT_TIMEOUT_MILLIS - TIMEOUT_MILLIS;
 
-  /** A longer wait for other processes means an overloaded host, where a collection can take seconds. */
+  /**
+   * A longer wait for other processes means an overloaded host, where a collection can take
+   * seconds.
+   */
   private static final long MAX_HEALTHY_WAKE_UP_MICROS = 400;
 
   private static final long EXTENSION_MILLIS_PER_WAKE_UP_MILLI = 500;

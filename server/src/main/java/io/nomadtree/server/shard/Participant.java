@@ -50,7 +50,8 @@ public final class Participant {
         leadership.observe(round.getToken());
       }
     }
-    // These are as old as the election, and their coordinators can have failed with the last leader.
+    // These are as old as the election, and their coordinators can have failed with the last
+    // leader.
     List.copyOf(lockTable.getHolders()).forEach(this::resolve);
     scheduleResolve();
   }

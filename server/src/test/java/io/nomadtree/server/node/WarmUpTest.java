@@ -28,7 +28,9 @@ class WarmUpTest {
     Path scratchDirectory = dataDirectory.resolve("scratch");
     Path leftover = Files.createDirectories(scratchDirectory.resolve("node-1"));
     Files.writeString(leftover.resolve("identity.json"), "of a killed process");
-    warmUp = new WarmUp(scratchDirectory, usesTls, () -> false, () -> warmUp.getSyncCount() >= SYNC_COUNT);
+    warmUp =
+        new WarmUp(
+            scratchDirectory, usesTls, () -> false, () -> warmUp.getSyncCount() >= SYNC_COUNT);
 
     assertThat(warmUp.run()).isEmpty();
 

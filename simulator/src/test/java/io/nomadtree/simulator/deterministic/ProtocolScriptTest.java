@@ -69,6 +69,28 @@ class ProtocolScriptTest extends ScriptedTestBase {
   }
 
   @Test
+  void newLeaderResolvesTheAttemptsThatItInheritsAtOnce() {
+    NodeId remote = insertOnShard(3, NodeId.ROOT);
+    rep = addDeviceOnShard(2);
+    TransactionId id = queue(tx -> tx.set(remote, "note", "a"));
+    rep.startSync(0);
+    simulation.runUntil("shard 3 to prepare", 10_000, () -> getPreparedAttemptCount(3) > 0);
+    simulation.getNodes().forEach(SimulatedNode::kill);
+    simulation.getNodes().forEach(SimulatedNode::start);
+    simulation.runUntil(
+        "all leaders",
+        10_000,
+        () ->
+            cluster.getReplicas().stream()
+                    .filter(replica -> replica.getServing() && replica.getShardId() > 0)
+                    .count()
+                == 3);
+
+    simulation.runUntil("the abort", 150, () -> getPreparedAttemptCount(3) == 0);
+    assertCommitted(id);
+  }
+
+  @Test
   void commitsWriteAboveEarlierReadFromShardWithFastClock() {
     NodeId price = insertOnShard(3, NodeId.ROOT);
     SimulatedDevice writer = addDeviceOnShard(3);
