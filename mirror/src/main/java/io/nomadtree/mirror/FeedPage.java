@@ -5,9 +5,11 @@ import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.nomadtree.server.json.Json;
 import java.io.IOException;
+import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** What the mirror uses of one page of the feed. */
@@ -35,35 +37,33 @@ record FeedPage(Position position, List<Event> events) {
       String field,
       @Nullable JsonNode operand) {}
 
-  static FeedPage parse(byte[] text) throws IOException {
+  /** {@code positionListener} is called before the events are read. */
+  static FeedPage parse(InputStream text, Consumer<Position> positionListener) throws IOException {
+    String cursor = null;
+    Boolean hasMore = null;
     List<Event> events = new ArrayList<>();
     try (JsonParser parser = Json.createParser(text)) {
       parser.nextToken();
-      for (String key; (key = moveToValue(parser)) != null; parser.skipChildren()) {
-        while (key.equals("events") && parser.nextToken() == JsonToken.START_OBJECT) {
-          events.add(parseEvent(parser));
-        }
-      }
-    }
-    return new FeedPage(parsePosition(text), events);
-  }
-
-  /** Both keys precede the events, so the next request need not wait until those are parsed. */
-  static Position parsePosition(byte[] text) throws IOException {
-    String cursor = null;
-    Boolean hasMore = null;
-    try (JsonParser parser = Json.createParser(text)) {
-      parser.nextToken();
-      while (cursor == null || hasMore == null) {
-        switch (moveToValue(parser)) {
+      for (String key; (key = moveToValue(parser)) != null; ) {
+        switch (key) {
           case "cursor" -> cursor = parser.getText();
           case "hasMore" -> hasMore = parser.getBooleanValue();
-          case null -> throw new IOException("a page of the feed lacks cursor or hasMore");
+          case "events" -> {
+            if (cursor != null && hasMore != null) {
+              positionListener.accept(new Position(cursor, hasMore));
+            }
+            while (parser.nextToken() == JsonToken.START_OBJECT) {
+              events.add(parseEvent(parser));
+            }
+          }
           default -> parser.skipChildren();
         }
       }
     }
-    return new Position(cursor, hasMore);
+    if (cursor == null || hasMore == null) {
+      throw new IOException("a page of the feed lacks cursor or hasMore");
+    }
+    return new FeedPage(new Position(cursor, hasMore), events);
   }
 
   private static Event parseEvent(JsonParser parser) throws IOException {

@@ -3,7 +3,6 @@ package io.nomadtree.mirror;
 import io.nomadtree.mirror.FeedPage.Position;
 import io.nomadtree.server.cluster.JsonClient;
 import java.io.IOException;
-import java.io.InputStream;
 import java.util.Map;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
@@ -11,64 +10,89 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
+import org.jspecify.annotations.Nullable;
 
-/** Reads the next page of the feed while earlier ones are parsed and written. */
+/**
+ * Reads the feed ahead. A reply begins with its cursor, so the node prepares the next page while
+ * earlier ones are transferred, parsed and written. For one thread.
+ */
 final class FeedPages implements AutoCloseable {
   private static final int PAGE_SIZE = 10_000;
   private static final int QUEUED_PAGE_COUNT = 2;
   private static final int WAIT_MILLIS = 10_000;
 
-  private final BlockingQueue<Future<FeedPage>> pages = new ArrayBlockingQueue<>(QUEUED_PAGE_COUNT);
-  private final Thread reader;
+  /** The next request has started at {@code announced}, which is null after a failure. */
+  private record Reply(@Nullable Position announced, Future<FeedPage> page) {}
+
+  private final JsonClient client;
+  private final String path;
+  private final boolean isFollowing;
+  private BlockingQueue<Reply> replies = new ArrayBlockingQueue<>(QUEUED_PAGE_COUNT);
+  private Thread reader;
 
   /** Unless {@code isFollowing}, the last page is the first one without {@code hasMore}. */
   FeedPages(JsonClient client, String path, String cursor, boolean isFollowing) {
-    reader =
-        Thread.ofPlatform()
-            .daemon()
-            .name("feed")
-            .start(() -> readPages(client, path, cursor, isFollowing));
+    this.client = client;
+    this.path = path;
+    this.isFollowing = isFollowing;
+    reader = startReader(new Position(cursor, /* hasMore= */ true), replies);
   }
 
-  private void readPages(JsonClient client, String path, String firstCursor, boolean isFollowing) {
+  private Thread startReader(Position start, BlockingQueue<Reply> queue) {
+    return Thread.ofPlatform().daemon().name("feed").start(() -> readPages(start, queue));
+  }
+
+  private void readPages(Position start, BlockingQueue<Reply> queue) {
+    Position position = start;
+    Future<FeedPage> lastPage = CompletableFuture.completedFuture(null);
     try {
-      try {
-        Position position = new Position(firstCursor, /* hasMore= */ true);
-        int waitMillis = isFollowing ? WAIT_MILLIS : 0;
-        while (isFollowing || position.hasMore()) {
-          byte[] page =
-              client.get(
-                  "/v1/feed",
-                  Map.of(
-                      "cursor",
-                      position.cursor(),
-                      "path",
-                      path,
-                      "limit",
-                      PAGE_SIZE,
-                      "waitMillis",
-                      waitMillis),
-                  InputStream::readAllBytes);
-          position = FeedPage.parsePosition(page);
-          FutureTask<FeedPage> parsing = new FutureTask<>(() -> FeedPage.parse(page));
-          pages.put(parsing);
-          Thread.startVirtualThread(parsing);
-        }
-      } catch (IOException | RuntimeException | OutOfMemoryError e) {
-        pages.put(CompletableFuture.failedFuture(e));
+      while (position != null && (isFollowing || position.hasMore())) {
+        CompletableFuture<@Nullable Position> announced = new CompletableFuture<>();
+        lastPage = requestPage(position.cursor(), announced);
+        position = announced.get();
+        queue.put(new Reply(position, lastPage));
       }
-    } catch (InterruptedException _) {
+    } catch (InterruptedException | ExecutionException _) {
       // The mirror has closed it.
+      lastPage.cancel(true);
     }
   }
 
+  private Future<FeedPage> requestPage(
+      String cursor, CompletableFuture<@Nullable Position> announced) {
+    int waitMillis = isFollowing ? WAIT_MILLIS : 0;
+    Map<String, Object> query =
+        Map.of("cursor", cursor, "path", path, "limit", PAGE_SIZE, "waitMillis", waitMillis);
+    FutureTask<FeedPage> page =
+        new FutureTask<>(
+            () -> {
+              try {
+                return client.get(
+                    "/v1/feed", query, input -> FeedPage.parse(input, announced::complete));
+              } finally {
+                announced.complete(null);
+              }
+            });
+    Thread.startVirtualThread(page);
+    return page;
+  }
+
   boolean hasQueuedPage() {
-    return !pages.isEmpty();
+    Reply next = replies.peek();
+    return next != null && next.page.isDone();
   }
 
   FeedPage takePage() throws IOException, InterruptedException {
+    Reply reply = replies.take();
     try {
-      return pages.take().get();
+      FeedPage page = reply.page.get();
+      // The request was repeated after a part of its reply, and the new page ends elsewhere.
+      if (!page.position().equals(reply.announced)) {
+        close();
+        replies = new ArrayBlockingQueue<>(QUEUED_PAGE_COUNT);
+        reader = startReader(page.position(), replies);
+      }
+      return page;
     } catch (ExecutionException e) {
       if (e.getCause() instanceof RuntimeException failure) {
         throw failure;
@@ -80,5 +104,6 @@ final class FeedPages implements AutoCloseable {
   @Override
   public void close() {
     reader.interrupt();
+    replies.forEach(reply -> reply.page.cancel(true));
   }
 }

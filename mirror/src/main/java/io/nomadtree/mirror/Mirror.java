@@ -1,6 +1,5 @@
 package io.nomadtree.mirror;
 
-import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.core.TreePaths;
@@ -10,7 +9,6 @@ import io.nomadtree.server.cluster.ClusterEndpoint;
 import io.nomadtree.server.cluster.JsonClient;
 import io.nomadtree.server.runtime.Failures;
 import java.io.IOException;
-import java.io.InputStream;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -89,12 +87,6 @@ public final class Mirror {
         }
         reportProblem("reconnecting to PostgreSQL: " + Failures.describe(e));
         Thread.sleep(RETRY_DELAY);
-      } catch (JsonProcessingException e) {
-        if (!isFollowing || !hasReachedCluster) {
-          throw e;
-        }
-        reportProblem("reading an incomplete page of the feed again");
-        Thread.sleep(RETRY_DELAY);
       } catch (StaleTablesException e) {
         reportProblem(String.valueOf(e.getMessage()));
         needsCopy = true;
@@ -165,11 +157,10 @@ public final class Mirror {
     String timestamp = copier.copySubtree(topPath, mapping.getTopNames(), "latest");
     // Only a page of the feed has a cursor.
     FeedPage page =
-        FeedPage.parse(
-            client.get(
-                "/v1/feed",
-                Map.of("from", timestamp, "path", topPath, "limit", 1),
-                InputStream::readAllBytes));
+        client.get(
+            "/v1/feed",
+            Map.of("from", timestamp, "path", topPath, "limit", 1),
+            input -> FeedPage.parse(input, _ -> {}));
     commitBatch(schema, applier, page, applyPage(page, applier, null), timestamp);
     needsCopy = false;
     log.accept("copied the snapshot at timestamp " + timestamp);

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Calls the plain JSON endpoints. After a transient failure it sends the request to the next node,
- * for up to 30 seconds. Not thread-safe.
+ * for up to 30 seconds. Thread-safe once it is configured.
  */
 public final class JsonClient {
   private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(30);
@@ -37,7 +37,7 @@ public final class JsonClient {
   private final AdminClient connections;
   private final Duration retryTimeout;
   private @Nullable Consumer<Exception> outageListener;
-  private int urlIndex;
+  private volatile int urlIndex;
 
   public JsonClient(ClusterEndpoint endpoint) throws IOException {
     this(endpoint, RETRY_TIMEOUT);
@@ -97,8 +97,9 @@ public final class JsonClient {
       throws IOException, InterruptedException {
     Long deadlineNanos = null;
     while (true) {
+      int index = urlIndex;
       try {
-        return sendWhileHealthy(urls.get(urlIndex), target, body, reader);
+        return sendWhileHealthy(urls.get(index), target, body, reader);
       } catch (IOException | NomadtreeException e) {
         if (deadlineNanos == null) {
           deadlineNanos = System.nanoTime() + retryTimeout.toNanos();
@@ -113,7 +114,7 @@ public final class JsonClient {
           outageListener.accept(e);
           deadlineNanos = null;
         }
-        urlIndex = (urlIndex + 1) % urls.size();
+        urlIndex = (index + 1) % urls.size();
         Thread.sleep(RETRY_DELAY);
       }
     }

@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -36,6 +37,8 @@ import org.jspecify.annotations.Nullable;
 public final class NodePositions implements Ancestry {
   /** A shard reads headers on its commit pool, so a call must stay short. */
   private static final int MAX_NODES_PER_CALL = 1000;
+
+  private static final int MAX_NODES_PER_ROUND = 8 * MAX_NODES_PER_CALL;
 
   private final ShardRouter router;
   private final MissingShards missingShards;
@@ -129,14 +132,16 @@ public final class NodePositions implements Ancestry {
 
   private CompletableFuture<List<Map<NodeId, NodeHistory>>> requestHeaders(ShardMap shardMap) {
     Map<Integer, List<NodeId>> nodesByShardId = new TreeMap<>();
-    missingNodes.stream()
-        .limit(MAX_NODES_PER_CALL)
-        .forEach(
-            node ->
-                nodesByShardId
-                    .computeIfAbsent(
-                        shardMap.getShardId(node.placementKey()), _ -> new ArrayList<>())
-                    .add(node));
+    Iterator<NodeId> missing = missingNodes.iterator();
+    for (int count = 0; count < MAX_NODES_PER_ROUND && missing.hasNext(); count++) {
+      NodeId node = missing.next();
+      List<NodeId> nodes =
+          nodesByShardId.computeIfAbsent(
+              shardMap.getShardId(node.placementKey()), _ -> new ArrayList<>());
+      if (nodes.size() < MAX_NODES_PER_CALL) {
+        nodes.add(node);
+      }
+    }
     List<ShardMap.Shard> shards = nodesByShardId.keySet().stream().map(shardMap::getShard).toList();
     List<CompletableFuture<ShardResponse>> responses =
         router.callEach(

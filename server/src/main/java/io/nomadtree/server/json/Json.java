@@ -47,7 +47,7 @@ public final class Json {
   }
 
   /** Returns a parser for {@link #readValue}, of a text that has no duplicate keys. */
-  public static JsonParser createParser(byte[] text) throws IOException {
+  public static JsonParser createParser(InputStream text) throws IOException {
     return MAPPER
         .createParser(text)
         .disable(StreamReadFeature.STRICT_DUPLICATE_DETECTION.mappedFeature());

@@ -59,15 +59,11 @@ record EventFormatter(ClusterAccess cluster, List<String> subtree, boolean expan
       Entry entry = entries.get(count++);
       TransactionRecord record = entry.source.record();
       var operations = new EventOperations(entry.source, entry.effects, locations, reader);
-      Verdict verdict = record.getVerdict();
-      if (!subtree.isEmpty()) {
-        BitSet visibleIndexes = operations.listVisibleIndexes();
-        if (visibleIndexes.isEmpty() && !resolvesVisibleTransaction(record)) {
-          continue;
-        }
-        verdict = redactVerdict(verdict, visibleIndexes, locations.getPositions());
+      if (subtree.isEmpty()) {
+        buffer.addEvent(new EventWriter.Event(operations, record.getVerdict()));
+      } else if (operations.hasVisibleOperation() || resolvesVisibleTransaction(record)) {
+        buffer.addEvent(new EventWriter.Event(operations, redactVerdict(operations)));
       }
-      buffer.addEvent(new EventWriter.Event(operations, verdict));
     }
     return new Page(buffer.finishArray(), buffer.getEventCount(), count);
   }
@@ -158,16 +154,18 @@ record EventFormatter(ClusterAccess cluster, List<String> subtree, boolean expan
     addNodes(failed, List.of(), nodes);
     EventSource source = EventSource.of(failed);
     StableLocations locations = refineEffects(List.of(new Entry(source, List.of())), nodes);
-    return !new EventOperations(source, List.of(), locations, new TransactionReader())
-        .listVisibleIndexes()
-        .isEmpty();
+    return new EventOperations(source, List.of(), locations, new TransactionReader())
+        .hasVisibleOperation();
   }
 
   /** Removes what can name nodes outside the subtree. */
-  private Verdict redactVerdict(Verdict verdict, BitSet visibleIndexes, NodePositions positions) {
+  private Verdict redactVerdict(EventOperations operations) {
+    Verdict verdict = operations.source().record().getVerdict();
     if (verdict.getStatus() == VerdictStatus.COMMITTED && verdict.getRedirectsCount() == 0) {
       return verdict;
     }
+    BitSet visibleIndexes = operations.listVisibleIndexes();
+    NodePositions positions = operations.locations().getPositions();
     Verdict.Builder redacted = verdict.toBuilder().clearRedirects();
     verdict.getRedirectsList().stream()
         .filter(redirect -> visibleIndexes.get(redirect.getOperationIndex()))

@@ -25,6 +25,16 @@ import org.jspecify.annotations.Nullable;
  */
 record EventOperations(
     EventSource source, List<Effect> effects, StableLocations locations, TransactionReader reader) {
+  boolean hasVisibleOperation() {
+    OperationLocator locator = createLocator();
+    for (int index = 0; index < getCount(); index++) {
+      if (locate(index, locator) != null) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   BitSet listVisibleIndexes() {
     OperationLocator locator = createLocator();
     BitSet visibleIndexes = new BitSet();
