@@ -79,6 +79,11 @@ public final class WireReader {
     return scalar;
   }
 
+  /** Returns the array that {@link #getStart} indexes. The caller must not modify it. */
+  public byte[] getArray() {
+    return bytes;
+  }
+
   /** Returns the index at which the content of a length-delimited field begins. */
   public int getStart() {
     return start;

@@ -1,5 +1,7 @@
 package io.nomadtree.server.download;
 
+import io.nomadtree.server.tree.ChangeFilter;
+import io.nomadtree.server.tree.AdditionCopier;
 import com.google.protobuf.ByteString;
 import io.nomadtree.core.Hashes;
 import io.nomadtree.core.NodeId;
@@ -45,12 +47,17 @@ final class ChangeScanner {
   private static final int PAGE_BOUNDARY_BITS = 5;
 
   private final TreeReader reader;
+  private final ChangeFilter filter;
+  private final AdditionCopier copier;
   private final ScanTask task;
   private final long placementKey;
   private final long to;
   private final StepOutput output;
 
-  ChangeScanner(TreeReader reader, ScanTask task, long to, StepOutput output) {
+  /** {@code copier} appends to the changes of {@code output}. */
+  ChangeScanner(TreeReader reader, ChangeFilter filter, AdditionCopier copier, ScanTask task, long to, StepOutput output) {
+    this.filter = filter;
+    this.copier = copier;
     this.reader = reader;
     this.task = task;
     this.placementKey = task.node().placementKey();
@@ -96,21 +103,20 @@ final class ChangeScanner {
 
   /** {@code page} has all records above {@code since}. */
   private void addWholeRange(ChangeLog.Page page, long since) {
-    boolean hasHeaderOfInsertedNode = false;
-    boolean onlyCreates = true;
-    for (EncodedWrite write : page.writes()) {
-      for (HeaderWrite header : write.parseHeaders()) {
-        NodeId node = NodeId.of(header.getNode());
-        hasHeaderOfInsertedNode |= !node.isEnsured();
-        onlyCreates = onlyCreates && node.isEnsured() && isOnlyHeader(node, since);
+    // A commit writes only to live nodes, and the copier fails if one has ended.
+    if (task.scope().carriesWholeSubtree() && reader.isOnlyTop(task.node())) {
+      // A LINKS task leaves the links below a reopened node to the walk of that node.
+      boolean mayHaveLinks = filter.mayHaveLinks(placementKey);
+      if (copier.tryCopy(page.writes(), node -> !mayHaveLinks || isOnlyHeader(node, since))) {
+        output.addWork((long) StepOutput.OVERHEAD_BYTES * page.writes().size());
+        return;
       }
     }
-    // A commit writes only to live nodes, and here none has ended or is below another top.
-    boolean keepsAll =
-        onlyCreates && task.scope().carriesWholeSubtree() && reader.isOnlyTop(task.node());
-    KeptNodes kept = createKeptNodes(since);
-    addWrites(
-        page, since, keepsAll ? kept.keepWholePartition() : kept, hasHeaderOfInsertedNode, true);
+    boolean hasHeaderOfInsertedNode =
+        page.writes().stream()
+            .flatMap(write -> write.parseHeaders().stream())
+            .anyMatch(header -> !NodeId.of(header.getNode()).isEnsured());
+    addWrites(page, since, createKeptNodes(since), hasHeaderOfInsertedNode, true);
   }
 
   /** Returns whether the node was created above {@code since}, and has no other header. */

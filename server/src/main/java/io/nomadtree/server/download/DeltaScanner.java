@@ -1,5 +1,6 @@
 package io.nomadtree.server.download;
 
+import io.nomadtree.server.tree.AdditionCopier;
 import com.google.protobuf.ByteString;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.server.proto.Anchor;
@@ -63,14 +64,14 @@ final class DeltaScanner {
     }
   }
 
-  void plan(ScanTask task, StepCache cache) {
+  void plan(ScanTask task, StepCache cache, AdditionCopier copier) {
     if (!task.scope().equals(task.previous()) || !task.scope().carriesAllChildren()) {
       output.addTask(task.continueAs(ScanTask.Kind.WALK, null));
       return;
     }
     long placementKey = task.node().placementKey();
     if (filter.getChangeBound(placementKey) > from) {
-      new ChangeScanner(reader, task, to, output).start(from, cache);
+      new ChangeScanner(reader, filter, copier, task, to, output).start(from, cache);
     }
     if (filter.mayHaveLinks(placementKey)) {
       output.addTask(task.continueAs(ScanTask.Kind.LINKS, ByteString.EMPTY));

@@ -25,6 +25,7 @@ final class FieldScanner {
   private final long to;
   private final KeptNodes kept;
   private final boolean hasHeaderChanges;
+  private final boolean keepsAll;
 
   /** {@code summary} covers the changes from the task's position up to {@code to}. */
   FieldScanner(TreeReader reader, NetChanges summary, ScanTask task, long to) {
@@ -36,7 +37,8 @@ final class FieldScanner {
     since = position.getSince();
     kept = new KeptNodes(reader, task.node(), task.scope(), since, to);
     hasHeaderChanges = summary.hasHeaderChanges(since, to);
-    if (!hasHeaderChanges && task.scope().carriesWholeSubtree() && reader.isOnlyTop(task.node())) {
+    keepsAll = !hasHeaderChanges && task.scope().carriesWholeSubtree() && reader.isOnlyTop(task.node());
+    if (keepsAll) {
       kept.keepWholePartition();
     }
   }
@@ -44,14 +46,12 @@ final class FieldScanner {
   /** Adds the page to {@code output}, and returns its last cell, or null if no page follows. */
   @Nullable Cell readPage(StepOutput output) {
     LongPredicate isNeeded = timestamp -> timestamp > since;
-    List<NetChanges.FieldChange> changes =
-        summary.listFields(isNeeded, getPreviousCell(), null, output.getMaxBytes());
+    NetChanges.Listing listing =
+        summary.copyFields(isNeeded, getPreviousCell(), null, output.getMaxBytes(), keepsAll ? to : 0, output.getChanges());
     output.addWork(Math.min(summary.getFieldCount(), output.getMaxBytes()));
-    changes.forEach(change -> addChange(change, isNeeded, output));
-    Cell lastCell =
-        countBytes(changes, 0) >= output.getMaxBytes() ? changes.getLast().cell() : null;
-    addNextTask(lastCell, output);
-    return lastCell;
+    listing.changes().forEach(change -> addChange(change, isNeeded, output));
+    addNextTask(listing.lastCell(), output);
+    return listing.lastCell();
   }
 
   /**
@@ -86,7 +86,7 @@ final class FieldScanner {
   private static long countBytes(List<NetChanges.FieldChange> changes, long afterTimestamp) {
     long byteCount = 0;
     for (NetChanges.FieldChange change : changes) {
-      byteCount += change.timestamp() > afterTimestamp ? change.update().size() : 0;
+      byteCount += change.timestamp() > afterTimestamp ? change.update().length : 0;
     }
     return byteCount;
   }
@@ -109,7 +109,7 @@ final class FieldScanner {
               ? kept.getScope(node)
               : kept.getChildScope(change.header().parent(), change.header().name());
       if (scope != null && scope.carriesFields()) {
-        output.getChanges().addContent(change.update());
+        output.getChanges().addContent(change.update(), 0, change.update().length);
       }
       return;
     }

@@ -1,5 +1,6 @@
 package io.nomadtree.server.download;
 
+import java.util.stream.IntStream;
 import com.google.protobuf.ByteString;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.codec.Chunks;
@@ -28,7 +29,7 @@ final class StepOutput {
   /** A result below the page size divided by this compresses badly by itself. */
   private static final int OWN_CHUNK_BYTES_DIVISOR = 128;
 
-  /** Those that were passed to {@link #addNode}. */
+  /** Only in a snapshot read. */
   final List<Node> nodes = new ArrayList<>(0);
 
   final List<ScanTask> nextTasks = new ArrayList<>(0);
@@ -38,6 +39,7 @@ final class StepOutput {
   private final int maxNodeCount;
   private final @Nullable WireWriter changes;
   private final int changesStart;
+  private IntStream.@Nullable Builder nodeHashes;
   private long workBytes;
   private long firstChange;
   private long lowestWatermark = NodeHistory.LATEST;
@@ -56,12 +58,24 @@ final class StepOutput {
   }
 
   void addNode(Node node) {
-    nodes.add(node);
     if (changes != null) {
       changes.addField(Changes.NODES_FIELD_NUMBER, node);
+      recordNode(NodeId.of(node.getId()));
     } else {
+      nodes.add(node);
       workBytes += node.getSerializedSize();
     }
+  }
+
+  /** Records a node that the caller has added to {@link #getChanges}. */
+  void recordNode(NodeId node) {
+    nodeHashes = nodeHashes == null ? IntStream.builder() : nodeHashes;
+    nodeHashes.add(node.hashCode());
+  }
+
+  /** Returns the hash codes of the added and recorded nodes. Call it once. */
+  IntStream takeNodeHashes() {
+    return nodeHashes == null ? IntStream.empty() : nodeHashes.build();
   }
 
   void addUpdate(NodeUpdate.Builder update) {

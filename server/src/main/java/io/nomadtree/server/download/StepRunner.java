@@ -1,5 +1,6 @@
 package io.nomadtree.server.download;
 
+import io.nomadtree.server.tree.AdditionCopier;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.codec.WireWriter;
 import io.nomadtree.server.proto.ChangePosition;
@@ -34,6 +35,7 @@ final class StepRunner {
   private final StepCache cache;
   private final long leadershipId;
   private final WireWriter changes;
+  private final AdditionCopier copier;
   private final int pageBytes;
 
   /** The changes of a {@link Private} result remain in {@code changes}. */
@@ -50,6 +52,7 @@ final class StepRunner {
     this.reader = reader;
     this.cache = cache;
     this.leadershipId = leadershipId;
+    copier = new AdditionCopier(reader, changes);
     pageBytes = request.getPageBytes();
   }
 
@@ -198,7 +201,7 @@ final class StepRunner {
       return new Private(output);
     }
     Shared result = share(key, output, 0);
-    cache.putWalkPage(latestKey, WalkPage.of(result.entry, key.to(), output.nodes));
+    cache.putWalkPage(latestKey, WalkPage.of(result.entry, key.to(), output.takeNodeHashes()));
     return result;
   }
 
@@ -261,7 +264,7 @@ final class StepRunner {
     switch (task.kind()) {
       case WALK, NODE_FIELDS ->
           SubtreeWalker.forDownload(reader, from, request.getTo(), output).run(task);
-      case DELTA -> delta.plan(task, cache);
+      case DELTA -> delta.plan(task, cache, copier);
       case LOG -> createChangeScanner(task, output).readLog();
       case STRUCTURE -> createChangeScanner(task, output).readStructure();
       case INSERTS -> createChangeScanner(task, output).readInserts();
@@ -273,7 +276,7 @@ final class StepRunner {
       case EDGE_CHECK -> delta.checkEdge(task);
       case CHECKED_DELTA -> {
         if (delta.checkHeader(task.node())) {
-          delta.plan(task, cache);
+          delta.plan(task, cache, copier);
         }
       }
     }
@@ -285,6 +288,6 @@ final class StepRunner {
   }
 
   private ChangeScanner createChangeScanner(ScanTask task, StepOutput output) {
-    return new ChangeScanner(reader, task, request.getTo(), output);
+    return new ChangeScanner(reader, state.getTree().getChangeFilter(), copier, task, request.getTo(), output);
   }
 }

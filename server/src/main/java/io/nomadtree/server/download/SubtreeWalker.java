@@ -1,5 +1,6 @@
 package io.nomadtree.server.download;
 
+import io.nomadtree.server.tree.InsertedSubtree;
 import com.google.protobuf.ByteString;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Scope;
@@ -29,6 +30,9 @@ import org.jspecify.annotations.Nullable;
 final class SubtreeWalker {
   private static final int DOWNLOAD_PART_BYTES = 4 << 20;
   private static final int SNAPSHOT_PART_BYTES = 16 << 20;
+
+  /** A block is copied in one step if it is within the page size divided by this. */
+  private static final int COPIED_BYTES_DIVISOR = 4;
 
   private static final class Frame {
     final ScanTask task;
@@ -120,8 +124,27 @@ final class SubtreeWalker {
   }
 
   private void visit(ScanTask task) {
-    addContent(task, "");
-    pushChildren(task);
+    // A download needs no order, and an inserted subtree is small enough not to be suspended.
+    InsertedSubtree inserted =
+        !isSnapshotRead && task.previous() == null && task.scope().carriesWholeSubtree()
+            ? reader.openInsertedSubtree(task.node(), to, output.getMaxBytes() / COPIED_BYTES_DIVISOR)
+            : null;
+    if (inserted == null) {
+      addContent(task, "");
+      pushChildren(task);
+      return;
+    }
+    while (inserted.nextNode()) {
+      NodeId node = inserted.getId();
+      if (inserted.tryCopyNode(output.getChanges())) {
+        output.recordNode(node);
+      } else {
+        addContent(ScanTask.createFullWalk(node, task.scope()), "");
+      }
+      if (inserted.mayHaveOtherChildren()) {
+        pushChildren(ScanTask.createFullWalk(node, task.scope()));
+      }
+    }
   }
 
   /** Adds the node with the part of its fields that follows {@code afterField}. */

@@ -1,5 +1,6 @@
 package io.nomadtree.server.download;
 
+import java.util.stream.IntStream;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.protocol.Node;
 import java.util.Arrays;
@@ -23,11 +24,9 @@ final class WalkPage {
     this.sortedNodeHashes = sortedNodeHashes;
   }
 
-  /** {@code nodes} are those in the pages of {@code entry}. */
-  static WalkPage of(StepCache.Entry entry, long watermark, List<Node> nodes) {
-    int[] hashes =
-        nodes.stream().mapToInt(node -> NodeId.of(node.getId()).hashCode()).sorted().toArray();
-    return new WalkPage(entry, watermark, hashes);
+  /** {@code nodeHashes} are the hash codes of the nodes in the pages of {@code entry}. */
+  static WalkPage of(StepCache.Entry entry, long watermark, IntStream nodeHashes) {
+    return new WalkPage(entry, watermark, nodeHashes.sorted().toArray());
   }
 
   WalkPage withWatermark(long laterWatermark) {

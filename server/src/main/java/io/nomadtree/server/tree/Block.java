@@ -1,5 +1,7 @@
 package io.nomadtree.server.tree;
 
+import java.util.Objects;
+import io.nomadtree.protocol.Changes;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.nomadtree.core.NodeId;
@@ -256,6 +258,31 @@ final class Block {
     return Messages.parse(Node.parser(), output.build());
   }
 
+  /** Appends the inserted node at {@code offset} to a serialized {@link Changes}. */
+  void writeInsertedNode(int offset, WireWriter output) {
+    PackedNodeReader packed = Objects.requireNonNull(findNode(offset));
+    output.beginField(Changes.NODES_FIELD_NUMBER, packed.computeNodeSize());
+    packed.writeNode(output, getInserter().timestamp());
+  }
+
+  /**
+   * Returns a bit for {@code topOffset}, and for each offset whose node was inserted below it.
+   *
+   * @param skippedParents the bits of the nodes whose descendants are left out
+   */
+  int findInsertedDescendants(int topOffset, int skippedParents) {
+    int found = 1 << topOffset;
+    int startCount = bytes[start + START_COUNT];
+    for (int offset = topOffset + 1; offset < startCount; offset++) {
+      int nodeStart = getNodeStart(offset);
+      int parent = nodeStart == 0 ? -1 : PackedNodeReader.findParentOffset(bytes, nodesStart + nodeStart - 1);
+      if (parent >= 0 && (found & ~skippedParents & (1 << parent)) != 0) {
+        found |= 1 << offset;
+      }
+    }
+    return found;
+  }
+
   /** Returns the serialized {@link Value} that the node's insert gave a field. Empty is absent. */
   ByteString getInitialValue(Cell cell) {
     PackedNodeReader node = findNode(TreeKeys.getBlockOffset(cell.node()));
@@ -293,7 +320,7 @@ final class Block {
     for (int offset = parentOffset + 1; offset < startCount; offset++) {
       int nodeStart = getNodeStart(offset);
       if (nodeStart != 0
-          && PackedNodeReader.hasParent(bytes, nodesStart + nodeStart - 1, parentOffset)) {
+          && PackedNodeReader.findParentOffset(bytes, nodesStart + nodeStart - 1) == parentOffset) {
         children.add(
             new NodeId(firstId.placementKey(), firstId.group(), firstId.ordinal() + offset));
       }

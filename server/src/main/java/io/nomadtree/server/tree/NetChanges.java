@@ -51,9 +51,13 @@ public final class NetChanges {
    * The last change of a field.
    *
    * @param header the node's, at that change
-   * @param update a serialized {@link Changes} with the new value
+   * @param update a serialized {@link Changes} with the new value, which nobody modifies
    */
-  public record FieldChange(Cell cell, long timestamp, Header header, ByteString update) {}
+  @SuppressWarnings("ArrayRecordComponent") // A ByteString would cost a further cache miss.
+  public record FieldChange(Cell cell, long timestamp, Header header, byte[] update) {}
+
+  /** {@code lastCell} is null unless the listing has ended there because of its size. */
+  public record Listing(List<FieldChange> changes, @Nullable Cell lastCell) {}
 
   /** It keeps no reference to its record. The {@code value} of a relative write is null. */
   private record LastWrite(Cell cell, long timestamp, @Nullable ByteString value) {
@@ -99,14 +103,21 @@ public final class NetChanges {
    */
   public static void writeUpdate(WireWriter output, Cell cell, ByteString value) {
     byte[] name = cell.name().getBytes(StandardCharsets.UTF_8);
-    int fieldSize = WireWriter.computeSize(name.length) + WireWriter.computeSize(value.size());
+    beginUpdate(output, cell.node(), name, 0, name.length, value.size()).addContent(value);
+  }
+
+  /** As {@link #writeUpdate}, up to the value's {@code valueSize} bytes, which the caller adds. */
+  static WireWriter beginUpdate(
+      WireWriter output, NodeId node, byte[] name, int nameStart, int nameLength, int valueSize) {
+    int fieldSize = WireWriter.computeSize(nameLength) + WireWriter.computeSize(valueSize);
     int updateSize = WireWriter.computeSize(NodeId.BYTE_COUNT) + WireWriter.computeSize(fieldSize);
-    output
+    return output
         .beginField(Changes.UPDATES_FIELD_NUMBER, updateSize)
-        .addField(NodeUpdate.ID_FIELD_NUMBER, cell.node())
+        .addField(NodeUpdate.ID_FIELD_NUMBER, node)
         .beginField(NodeUpdate.FIELDS_FIELD_NUMBER, fieldSize)
-        .addField(Field.NAME_FIELD_NUMBER, name)
-        .addField(Field.VALUE_FIELD_NUMBER, value);
+        .beginField(Field.NAME_FIELD_NUMBER, nameLength)
+        .addContent(name, nameStart, nameLength)
+        .beginField(Field.VALUE_FIELD_NUMBER, valueSize);
   }
 
   boolean isIndexed() {
@@ -323,16 +334,16 @@ public final class NetChanges {
           scratch,
           cell,
           last.value != null ? last.value : reader.readVersionValue(cell, timestamp));
-      ByteString update = ByteString.copyFrom(scratch.buildByteString().asReadOnlyByteBuffer());
+      byte[] update = scratch.buildByteString().toByteArray();
       FieldChange change = new FieldChange(cell, timestamp, header, update);
       if (index >= 0) {
-        addedBytes += update.size() - fields.get(index).update.size();
+        addedBytes += update.length - fields.get(index).update.length;
         fields.set(index, change);
       } else {
-        addedBytes += update.size() + HEAP_BYTES_PER_FIELD;
+        addedBytes += update.length + HEAP_BYTES_PER_FIELD;
         added.add(change);
       }
-      resultBytes += last.value == null ? update.size() : 0;
+      resultBytes += last.value == null ? update.length : 0;
       if (resultBytes > maxBytes) {
         break;
       }
@@ -368,8 +379,14 @@ public final class NetChanges {
    * @param after the last cell of the previous call, or null
    * @param last the last cell to consider, or null
    */
-  public synchronized List<FieldChange> listFields(
+  public List<FieldChange> listFields(
       LongPredicate isNeeded, @Nullable Cell after, @Nullable Cell last, long maxBytes) {
-    return fields.list(isNeeded, after, last, maxBytes);
+    return copyFields(isNeeded, after, last, maxBytes, 0, new WireWriter(0)).changes;
+  }
+
+  /** As {@link #listFields}, but the updates up to {@code copiedThrough} go to {@code output}. */
+  public synchronized Listing copyFields(
+      LongPredicate isNeeded, @Nullable Cell after, @Nullable Cell last, long maxBytes, long copiedThrough, WireWriter output) {
+    return fields.list(isNeeded, after, last, maxBytes, copiedThrough, output);
   }
 }

@@ -55,10 +55,11 @@ final class PackedNodeReader {
         + Long.BYTES;
   }
 
-  /** Returns whether the node at {@code index} is a child of the one at an offset of its block. */
-  static boolean hasParent(byte[] bytes, int index, int parentOffset) {
+  /** Returns the offset of the parent of the node at {@code index}, or -1 if it is outside the block. */
+  static int findParentOffset(byte[] bytes, int index) {
     // An offset is one byte, which no other parent code begins with.
-    return bytes[index + 1] == parentOffset;
+    int code = bytes[index + 1];
+    return code >= 0 && code < NodePacker.OUTER_PARENT ? code : -1;
   }
 
   /** Moves to the next node, and returns whether there is one. */

@@ -1,5 +1,6 @@
 package io.nomadtree.server.tree;
 
+import io.nomadtree.core.codec.WireWriter;
 import io.nomadtree.server.tree.NetChanges.FieldChange;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -9,8 +10,8 @@ import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The last change of each field, in cell order. The timestamps are also in an array of their own,
- * so that a listing touches only the changes that it returns. For one thread at a time.
+ * The last change of each field, in cell order. The timestamps and the updates are also in
+ * arrays of their own, so that a listing touches only the bytes that it copies. For one thread at a time.
  */
 final class SortedFieldChanges {
   private static final Comparator<FieldChange> ORDER =
@@ -18,6 +19,7 @@ final class SortedFieldChanges {
 
   private FieldChange[] changes = {};
   private long[] timestamps = {};
+  private byte[][] updates = {};
   private int count;
 
   private static int compareCells(Cell left, Cell right) {
@@ -60,6 +62,7 @@ final class SortedFieldChanges {
   void set(int index, FieldChange change) {
     changes[index] = change;
     timestamps[index] = change.timestamp();
+    updates[index] = change.update();
   }
 
   /** Inserts the changes of distinct cells that are not present yet. It sorts {@code added}. */
@@ -70,32 +73,43 @@ final class SortedFieldChanges {
     if (count > changes.length) {
       changes = Arrays.copyOf(changes, count + count / 2);
       timestamps = Arrays.copyOf(timestamps, changes.length);
+      updates = Arrays.copyOf(updates, changes.length);
     }
     for (int i = added.size() - 1; i >= 0; i--) {
       int index = -search(added.get(i).cell(), endIndex) - 1;
       System.arraycopy(changes, index, changes, index + i + 1, endIndex - index);
       System.arraycopy(timestamps, index, timestamps, index + i + 1, endIndex - index);
+      System.arraycopy(updates, index, updates, index + i + 1, endIndex - index);
       set(index + i, added.get(i));
       endIndex = index;
     }
   }
 
-  /** As {@link NetChanges#listFields}. */
-  List<FieldChange> list(
-      LongPredicate isNeeded, @Nullable Cell after, @Nullable Cell last, long maxBytes) {
+  /** As {@link NetChanges#copyFields}. */
+  NetChanges.Listing list(
+      LongPredicate isNeeded,
+      @Nullable Cell after,
+      @Nullable Cell last,
+      long maxBytes,
+      long copiedThrough,
+      WireWriter output) {
     int endIndex = last == null ? count : findIndexAfter(last);
     List<FieldChange> listed = new ArrayList<>();
     long byteCount = 0;
     for (int i = after == null ? 0 : findIndexAfter(after); i < endIndex; i++) {
       if (isNeeded.test(timestamps[i])) {
-        listed.add(changes[i]);
-        byteCount += changes[i].update().size();
+        if (timestamps[i] <= copiedThrough) {
+          output.addContent(updates[i], 0, updates[i].length);
+        } else {
+          listed.add(changes[i]);
+        }
+        byteCount += updates[i].length;
         if (byteCount >= maxBytes) {
-          break;
+          return new NetChanges.Listing(listed, changes[i].cell());
         }
       }
     }
-    return listed;
+    return new NetChanges.Listing(listed, null);
   }
 
   private int findIndexAfter(Cell cell) {

@@ -55,6 +55,11 @@ public final class TreeReader implements Ancestry, AutoCloseable {
     return new NodeReader(partitions);
   }
 
+  /** See {@link InsertedSubtree#open}. */
+  public @Nullable InsertedSubtree openInsertedSubtree(NodeId top, long timestamp, int maxBytes) {
+    return InsertedSubtree.open(partitions, top, timestamp, maxBytes);
+  }
+
   public ChangeLog getChangeLog() {
     return new ChangeLog(partitions);
   }
