@@ -1,7 +1,5 @@
 package io.nomadtree.server.download;
 
-import io.nomadtree.server.tree.ChangeFilter;
-import io.nomadtree.server.tree.AdditionCopier;
 import com.google.protobuf.ByteString;
 import io.nomadtree.core.Hashes;
 import io.nomadtree.core.NodeId;
@@ -16,7 +14,9 @@ import io.nomadtree.server.proto.ChangePosition;
 import io.nomadtree.server.proto.HeaderWrite;
 import io.nomadtree.server.proto.PartitionWrite;
 import io.nomadtree.server.storage.Messages;
+import io.nomadtree.server.tree.AdditionCopier;
 import io.nomadtree.server.tree.Cell;
+import io.nomadtree.server.tree.ChangeFilter;
 import io.nomadtree.server.tree.ChangeLog;
 import io.nomadtree.server.tree.EncodedBlockWrite;
 import io.nomadtree.server.tree.EncodedFieldWrite;
@@ -55,7 +55,13 @@ final class ChangeScanner {
   private final StepOutput output;
 
   /** {@code copier} appends to the changes of {@code output}. */
-  ChangeScanner(TreeReader reader, ChangeFilter filter, AdditionCopier copier, ScanTask task, long to, StepOutput output) {
+  ChangeScanner(
+      TreeReader reader,
+      ChangeFilter filter,
+      AdditionCopier copier,
+      ScanTask task,
+      long to,
+      StepOutput output) {
     this.filter = filter;
     this.copier = copier;
     this.reader = reader;

@@ -16,6 +16,7 @@ import io.nomadtree.server.time.ClusterTime;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -87,6 +88,7 @@ public final class ClusterClock {
   private final LostHistory lostHistory;
   private final Map<Integer, Prober> probers = new ConcurrentHashMap<>();
   private final Prober clusterProber = new Prober(() -> sendProbes(ShardMap::shards));
+  private final Set<Integer> distantShardIds = ConcurrentHashMap.newKeySet();
   private final AtomicLong highestObserved = new AtomicLong();
 
   public ClusterClock(ShardRouter router, Environment environment, ClusterTime time) {
@@ -125,6 +127,23 @@ public final class ClusterClock {
   /** Records a timestamp that the cluster has issued. */
   public void observe(long timestamp) {
     highestObserved.accumulateAndGet(timestamp, Math::max);
+  }
+
+  /** Records whether the shard's leader needs a long round trip to confirm its term. */
+  void setDistant(int shardId, boolean isDistant) {
+    if (isDistant) {
+      distantShardIds.add(shardId);
+    } else {
+      distantShardIds.remove(shardId);
+    }
+  }
+
+  boolean isDistant(int shardId) {
+    return distantShardIds.contains(shardId);
+  }
+
+  boolean hasDistantShards() {
+    return !distantShardIds.isEmpty();
   }
 
   /** Records the watermark of a verified cursor, unless it is of another epoch. */

@@ -1,9 +1,9 @@
 package io.nomadtree.server.download;
 
-import io.nomadtree.server.tree.AdditionCopier;
 import com.google.protobuf.ByteString;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.server.proto.Anchor;
+import io.nomadtree.server.tree.AdditionCopier;
 import io.nomadtree.server.tree.ChangeFilter;
 import io.nomadtree.server.tree.Edge;
 import io.nomadtree.server.tree.TreeReader;

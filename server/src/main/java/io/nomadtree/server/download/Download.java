@@ -74,6 +74,7 @@ public final class Download {
   private final BitSet readShardIds = new BitSet();
   private final List<SyncFrame> unsentFrames = new ArrayList<>(4);
   private volatile @Nullable Prefetch prefetch;
+  private volatile EarlyConfirmations confirmations = EarlyConfirmations.NONE;
   private @Nullable CompletableFuture<ScanRound> prefetchedRound;
   private @Nullable CompletableFuture<?> probes;
   private @Nullable CursorState cursor;
@@ -157,9 +158,11 @@ public final class Download {
     return !initialTasks.isEmpty() && request.pageBytes == DownloadRequest.MAX_PAGE_BYTES;
   }
 
-  /** Starts the probes for an unchanged scope, so that they run alongside the upload. */
-  public void startProbes() {
-    if (!initialTasks.isEmpty()) {
+  /** Starts what the download of an unchanged scope can do alongside the upload. */
+  public void startProbes(boolean hasTransactions) {
+    if (hasTransactions && canPrefetch()) {
+      confirmations = EarlyConfirmations.start(services, initialTasks, request.homeKey);
+    } else if (!hasTransactions && !initialTasks.isEmpty()) {
       var _ = probeExpectedShards();
     }
   }
@@ -179,7 +182,8 @@ public final class Download {
                   .send(
                       services,
                       createScan(known.getWatermark(), to),
-                      shardId -> !start.coveredShardIds.contains(shardId)));
+                      shardId -> !start.coveredShardIds.contains(shardId),
+                      confirmations));
     }
   }
 
@@ -350,7 +354,8 @@ public final class Download {
     return round.send(
         services,
         createScan(from, watermark),
-        shardId -> request.resumed == null && !clocks.isCovered(shardId, watermark));
+        shardId -> request.resumed == null && !clocks.isCovered(shardId, watermark),
+        confirmations);
   }
 
   private ScanRequest createScan(long scanFrom, long to) {
@@ -403,6 +408,7 @@ public final class Download {
     if (response.hasClock()) {
       clocks.addTimestamp(shardId, response.getClock());
       services.clock().observe(response.getClock());
+      services.clock().setDistant(shardId, response.getIsDistant());
     }
     paths.markChanged(response.getChangedAnchorsList());
     needsRestart |= response.getHasLaterCommit() || response.getChangedAnchorsCount() > 0;

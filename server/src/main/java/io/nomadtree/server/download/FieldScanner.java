@@ -37,7 +37,8 @@ final class FieldScanner {
     since = position.getSince();
     kept = new KeptNodes(reader, task.node(), task.scope(), since, to);
     hasHeaderChanges = summary.hasHeaderChanges(since, to);
-    keepsAll = !hasHeaderChanges && task.scope().carriesWholeSubtree() && reader.isOnlyTop(task.node());
+    keepsAll =
+        !hasHeaderChanges && task.scope().carriesWholeSubtree() && reader.isOnlyTop(task.node());
     if (keepsAll) {
       kept.keepWholePartition();
     }
@@ -47,7 +48,13 @@ final class FieldScanner {
   @Nullable Cell readPage(StepOutput output) {
     LongPredicate isNeeded = timestamp -> timestamp > since;
     NetChanges.Listing listing =
-        summary.copyFields(isNeeded, getPreviousCell(), null, output.getMaxBytes(), keepsAll ? to : 0, output.getChanges());
+        summary.copyFields(
+            isNeeded,
+            getPreviousCell(),
+            null,
+            output.getMaxBytes(),
+            keepsAll ? to : 0,
+            output.getChanges());
     output.addWork(Math.min(summary.getFieldCount(), output.getMaxBytes()));
     listing.changes().forEach(change -> addChange(change, isNeeded, output));
     addNextTask(listing.lastCell(), output);

@@ -84,6 +84,10 @@ final class Scan {
     }
   }
 
+  void describeLeader(long term, boolean isDistant) {
+    response.setTerm(term).setIsDistant(isDistant);
+  }
+
   /** Returns the partitions of the pending tasks. */
   long[] listPartitions() {
     long[] partitions = new long[tasks.size()];

@@ -22,6 +22,18 @@ record ScanClient(ReadServices services, ShardMap.Shard shard, ScanRequest reque
     return call(request).thenCompose(this::loadPages);
   }
 
+  /**
+   * As {@link #scan()}. The leader need not confirm its term if that is {@code confirmedTerm},
+   * which was asked for after the sync began.
+   */
+  CompletableFuture<ScanResponse> scan(CompletableFuture<Long> confirmedTerm) {
+    return call(request.toBuilder().setSkipsConfirmation(true).build())
+        .thenCompose(
+            response ->
+                confirmedTerm.thenCompose(
+                    term -> term == response.getTerm() ? loadPages(response) : scan()));
+  }
+
   private CompletableFuture<ScanResponse> call(ScanRequest scan) {
     return services
         .router()

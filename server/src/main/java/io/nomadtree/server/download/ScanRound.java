@@ -76,7 +76,10 @@ final class ScanRound {
 
   /** Completes, and never fails, once all calls have ended. */
   CompletableFuture<ScanRound> send(
-      ReadServices services, ScanRequest template, IntPredicate needsClock) {
+      ReadServices services,
+      ScanRequest template,
+      IntPredicate needsClock,
+      EarlyConfirmations confirmations) {
     tasksByShard.forEach(
         (shardId, tasks) -> {
           ScanRequest request =
@@ -87,8 +90,10 @@ final class ScanRound {
                   .setAcceptsPageDigests(true)
                   .setAcceptsUncompressed(true)
                   .build();
-          responsesByShard.put(
-              shardId, new ScanClient(services, shardMap.getShard(shardId), request).scan());
+          ScanClient client = new ScanClient(services, shardMap.getShard(shardId), request);
+          CompletableFuture<Long> term =
+              request.getNeedsClock() ? confirmations.findTerm(shardId) : null;
+          responsesByShard.put(shardId, term == null ? client.scan() : client.scan(term));
         });
     return CompletableFuture.allOf(responsesByShard.values().toArray(CompletableFuture<?>[]::new))
         .handle((_, _) -> this);

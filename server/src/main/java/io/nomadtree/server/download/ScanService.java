@@ -70,8 +70,12 @@ public final class ScanService {
             limiter,
             erasedNames,
             leadership.getRange()::contains);
-    // The scan has read the shard's clock, which is current if the leadership is confirmed later.
-    return request.getNeedsClock()
+    if (request.getNeedsClock()) {
+      scan.describeLeader(leadership.getTerm(), leadership.getLogLatency().isDistant());
+    }
+    // The scan has read the shard's clock, which is current if the term is confirmed at any time
+    // after the sync began.
+    return request.getNeedsClock() && !request.getSkipsConfirmation()
         ? leadership
             .confirm()
             .thenCombine(continueScan(scan, request.getTo()), (_, response) -> response)

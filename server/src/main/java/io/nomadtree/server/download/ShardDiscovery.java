@@ -59,7 +59,7 @@ final class ShardDiscovery {
     }
     ScanRound round = new ScanRound(shardMap, tasks, template.getPageBytes());
     return round
-        .send(services, template, _ -> false)
+        .send(services, template, _ -> false, EarlyConfirmations.NONE)
         .thenApply(
             _ -> {
               for (ScanResponse response : round.takeResponses(tasks)) {

@@ -1,6 +1,5 @@
 package io.nomadtree.server.download;
 
-import java.util.stream.IntStream;
 import com.google.protobuf.ByteString;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.codec.Chunks;
@@ -13,6 +12,7 @@ import io.nomadtree.server.tree.NodeHistory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**

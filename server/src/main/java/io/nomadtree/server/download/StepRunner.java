@@ -1,11 +1,11 @@
 package io.nomadtree.server.download;
 
-import io.nomadtree.server.tree.AdditionCopier;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.codec.WireWriter;
 import io.nomadtree.server.proto.ChangePosition;
 import io.nomadtree.server.proto.ScanRequest;
 import io.nomadtree.server.shard.ShardState;
+import io.nomadtree.server.tree.AdditionCopier;
 import io.nomadtree.server.tree.Cell;
 import io.nomadtree.server.tree.ChangeLog;
 import io.nomadtree.server.tree.NetChanges;
@@ -288,6 +288,7 @@ final class StepRunner {
   }
 
   private ChangeScanner createChangeScanner(ScanTask task, StepOutput output) {
-    return new ChangeScanner(reader, state.getTree().getChangeFilter(), copier, task, request.getTo(), output);
+    return new ChangeScanner(
+        reader, state.getTree().getChangeFilter(), copier, task, request.getTo(), output);
   }
 }

@@ -1,6 +1,5 @@
 package io.nomadtree.server.download;
 
-import io.nomadtree.server.tree.InsertedSubtree;
 import com.google.protobuf.ByteString;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Scope;
@@ -11,6 +10,7 @@ import io.nomadtree.server.proto.ScanRequest;
 import io.nomadtree.server.tree.Edge;
 import io.nomadtree.server.tree.EdgeReader;
 import io.nomadtree.server.tree.Header;
+import io.nomadtree.server.tree.InsertedSubtree;
 import io.nomadtree.server.tree.NodeReader;
 import io.nomadtree.server.tree.TreeReader;
 import java.util.ArrayDeque;
@@ -91,8 +91,13 @@ final class SubtreeWalker {
       addContent(task, Objects.requireNonNull(task.position()).toStringUtf8());
     } else if (task.position() != null) {
       pushChildren(task);
-    } else if (reader.getLiveHeader(task.node(), to) != null) {
-      visit(task);
+    } else {
+      if (!isSnapshotRead && task.scope().carriesWholeSubtree() && reader.isOnlyTop(task.node())) {
+        reader.beginTraversal(task.node().placementKey());
+      }
+      if (reader.getLiveHeader(task.node(), to) != null) {
+        visit(task);
+      }
     }
     while (!stack.isEmpty()) {
       Frame frame = stack.element();
@@ -127,7 +132,8 @@ final class SubtreeWalker {
     // A download needs no order, and an inserted subtree is small enough not to be suspended.
     InsertedSubtree inserted =
         !isSnapshotRead && task.previous() == null && task.scope().carriesWholeSubtree()
-            ? reader.openInsertedSubtree(task.node(), to, output.getMaxBytes() / COPIED_BYTES_DIVISOR)
+            ? reader.openInsertedSubtree(
+                task.node(), to, output.getMaxBytes() / COPIED_BYTES_DIVISOR)
             : null;
     if (inserted == null) {
       addContent(task, "");

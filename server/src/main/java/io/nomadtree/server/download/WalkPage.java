@@ -1,10 +1,8 @@
 package io.nomadtree.server.download;
 
-import java.util.stream.IntStream;
 import io.nomadtree.core.NodeId;
-import io.nomadtree.protocol.Node;
 import java.util.Arrays;
-import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * The latest result of a step of a first sync. It stays valid while only the fields of other nodes

@@ -180,9 +180,7 @@ final class Sync {
         .thenRun(
             () -> {
               download = new Download(services, principal, grants, request, values, verified);
-              if (transactions.isEmpty()) {
-                download.startProbes();
-              }
+              download.startProbes(!transactions.isEmpty());
             });
   }
 

@@ -5,10 +5,7 @@ import io.nomadtree.core.NodeId;
 import io.nomadtree.core.codec.WireReader;
 import io.nomadtree.core.codec.WireWriter;
 import io.nomadtree.protocol.Changes;
-import io.nomadtree.protocol.Field;
 import io.nomadtree.protocol.Node;
-import io.nomadtree.protocol.NodeUpdate;
-import io.nomadtree.server.proto.FieldWrite;
 import io.nomadtree.server.proto.HeaderWrite;
 import io.nomadtree.server.proto.PartitionWrite;
 import io.nomadtree.server.proto.StoredHeader;
@@ -59,7 +56,8 @@ public final class AdditionCopier {
   }
 
   /** An ensured node never moves, so each of its live headers creates it. */
-  private boolean tryCopyHeader(long timestamp, WireReader write, Predicate<NodeId> acceptsEnsured) {
+  private boolean tryCopyHeader(
+      long timestamp, WireReader write, Predicate<NodeId> acceptsEnsured) {
     WireReader headerField = write.copy();
     write.findField(HeaderWrite.NODE_FIELD_NUMBER);
     headerField.findField(HeaderWrite.HEADER_FIELD_NUMBER);

@@ -1,7 +1,5 @@
 package io.nomadtree.server.tree;
 
-import java.util.Objects;
-import io.nomadtree.protocol.Changes;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.nomadtree.core.NodeId;
@@ -9,6 +7,7 @@ import io.nomadtree.core.codec.BigEndian;
 import io.nomadtree.core.codec.InsertedFields;
 import io.nomadtree.core.codec.WireReader;
 import io.nomadtree.core.codec.WireWriter;
+import io.nomadtree.protocol.Changes;
 import io.nomadtree.protocol.Node;
 import io.nomadtree.protocol.OperationKind;
 import io.nomadtree.protocol.Value;
@@ -22,6 +21,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -275,7 +275,10 @@ final class Block {
     int startCount = bytes[start + START_COUNT];
     for (int offset = topOffset + 1; offset < startCount; offset++) {
       int nodeStart = getNodeStart(offset);
-      int parent = nodeStart == 0 ? -1 : PackedNodeReader.findParentOffset(bytes, nodesStart + nodeStart - 1);
+      int parent =
+          nodeStart == 0
+              ? -1
+              : PackedNodeReader.findParentOffset(bytes, nodesStart + nodeStart - 1);
       if (parent >= 0 && (found & ~skippedParents & (1 << parent)) != 0) {
         found |= 1 << offset;
       }

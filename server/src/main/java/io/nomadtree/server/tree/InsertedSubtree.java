@@ -8,9 +8,10 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Steps through a node and the descendants that were inserted with it in one block, such as an order
- * with its lines. No node of that block was ever moved, renamed or ended. So a download copies them
- * from the block's bytes, and asks the index once for all of them. For one thread at a time.
+ * Steps through a node and the descendants that were inserted with it in one block, such as an
+ * order with its lines. No node of that block was ever moved, renamed or ended. So a download
+ * copies them from the block's bytes, and asks the index once for all of them. For one thread at a
+ * time.
  */
 public final class InsertedSubtree {
   private final Block block;
@@ -28,16 +29,32 @@ public final class InsertedSubtree {
     this.top = top;
     int topOffset = TreeKeys.getBlockOffset(top);
     int members = block.findInsertedDescendants(topOffset, 0);
-    withWrittenFields = findCells(reader, Fingerprints.ofModifiedBlock(top), timestamp, members, node -> TreeKeys.createFieldPrefix(node).build());
-    withIndexedEdges = findCells(reader, Fingerprints.ofEdges(top), timestamp, members, node -> TreeKeys.createEdgePrefix(node).build());
-    remaining = withIndexedEdges == 0 ? members : block.findInsertedDescendants(topOffset, withIndexedEdges);
+    withWrittenFields =
+        findCells(
+            reader,
+            Fingerprints.ofModifiedBlock(top),
+            timestamp,
+            members,
+            node -> TreeKeys.createFieldPrefix(node).build());
+    withIndexedEdges =
+        findCells(
+            reader,
+            Fingerprints.ofEdges(top),
+            timestamp,
+            members,
+            node -> TreeKeys.createEdgePrefix(node).build());
+    remaining =
+        withIndexedEdges == 0
+            ? members
+            : block.findInsertedDescendants(topOffset, withIndexedEdges);
   }
 
   /**
-   * Starts before {@code top}, which is live at {@code timestamp}. Returns null if it is ensured, or
-   * if its block has a header or exceeds {@code maxBytes}.
+   * Starts before {@code top}, which is live at {@code timestamp}. Returns null if it is ensured,
+   * or if its block has a header or exceeds {@code maxBytes}.
    */
-  static @Nullable InsertedSubtree open(PartitionReader reader, NodeId top, long timestamp, int maxBytes) {
+  static @Nullable InsertedSubtree open(
+      PartitionReader reader, NodeId top, long timestamp, int maxBytes) {
     if (top.isEnsured() || top.isRoot()) {
       return null;
     }
@@ -49,7 +66,11 @@ public final class InsertedSubtree {
 
   /** Returns those of {@code offsets} whose node has an index entry with its prefix. */
   private int findCells(
-      PartitionReader reader, int fingerprint, long timestamp, int offsets, Function<NodeId, byte[]> getPrefix) {
+      PartitionReader reader,
+      int fingerprint,
+      long timestamp,
+      int offsets,
+      Function<NodeId, byte[]> getPrefix) {
     if (!reader.getPartition(top.placementKey()).mayContain(fingerprint)) {
       return 0;
     }

@@ -8,8 +8,6 @@ import io.nomadtree.core.codec.BigEndian;
 import io.nomadtree.core.codec.WireReader;
 import io.nomadtree.core.codec.WireWriter;
 import io.nomadtree.protocol.Changes;
-import io.nomadtree.protocol.Field;
-import io.nomadtree.protocol.NodeUpdate;
 import io.nomadtree.protocol.OperationKind;
 import io.nomadtree.server.proto.FieldWrite;
 import java.nio.charset.StandardCharsets;
@@ -109,8 +107,20 @@ final class LastFieldWrites {
       int row = (slots[slot] - 1) * COLUMN_COUNT;
       int otherNode = positions[row + NODE_START];
       int otherName = positions[row + NAME_START];
-      if (Arrays.equals(bytes, nodeStart, nodeStart + NodeId.BYTE_COUNT, other, otherNode, otherNode + NodeId.BYTE_COUNT)
-          && Arrays.equals(bytes, nameStart, nameEnd, other, otherName, otherName + positions[row + NAME_LENGTH])) {
+      if (Arrays.equals(
+              bytes,
+              nodeStart,
+              nodeStart + NodeId.BYTE_COUNT,
+              other,
+              otherNode,
+              otherNode + NodeId.BYTE_COUNT)
+          && Arrays.equals(
+              bytes,
+              nameStart,
+              nameEnd,
+              other,
+              otherName,
+              otherName + positions[row + NAME_LENGTH])) {
         break;
       }
     }
@@ -144,6 +154,7 @@ final class LastFieldWrites {
     }
     Cell cell = new Cell(node, new String(bytes, nameStart, nameLength, StandardCharsets.UTF_8));
     ByteString value = reader.readVersionValue(cell, timestamps[index]);
-    NetChanges.beginUpdate(output, node, bytes, nameStart, nameLength, value.size()).addContent(value);
+    NetChanges.beginUpdate(output, node, bytes, nameStart, nameLength, value.size())
+        .addContent(value);
   }
 }

@@ -386,7 +386,12 @@ public final class NetChanges {
 
   /** As {@link #listFields}, but the updates up to {@code copiedThrough} go to {@code output}. */
   public synchronized Listing copyFields(
-      LongPredicate isNeeded, @Nullable Cell after, @Nullable Cell last, long maxBytes, long copiedThrough, WireWriter output) {
+      LongPredicate isNeeded,
+      @Nullable Cell after,
+      @Nullable Cell last,
+      long maxBytes,
+      long copiedThrough,
+      WireWriter output) {
     return fields.list(isNeeded, after, last, maxBytes, copiedThrough, output);
   }
 }

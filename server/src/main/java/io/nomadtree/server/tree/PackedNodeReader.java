@@ -55,7 +55,10 @@ final class PackedNodeReader {
         + Long.BYTES;
   }
 
-  /** Returns the offset of the parent of the node at {@code index}, or -1 if it is outside the block. */
+  /**
+   * Returns the offset of the parent of the node at {@code index}, or -1 if it is outside the
+   * block.
+   */
   static int findParentOffset(byte[] bytes, int index) {
     // An offset is one byte, which no other parent code begins with.
     int code = bytes[index + 1];

@@ -109,8 +109,12 @@ final class PartitionReader implements AutoCloseable {
    * that was removed up to {@code oldestTimestamp}.
    */
   RangeCursor openIndexForTraversal(long placementKey, int fingerprint, long oldestTimestamp) {
-    traversedPartition = placementKey;
+    beginTraversal(placementKey);
     return openIndex(placementKey, fingerprint, oldestTimestamp);
+  }
+
+  void beginTraversal(long placementKey) {
+    traversedPartition = placementKey;
   }
 
   /**

@@ -10,8 +10,8 @@ import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The last change of each field, in cell order. The timestamps and the updates are also in
- * arrays of their own, so that a listing touches only the bytes that it copies. For one thread at a time.
+ * The last change of each field, in cell order. The timestamps and the updates are also in arrays
+ * of their own, so that a listing touches only the bytes that it copies. For one thread at a time.
  */
 final class SortedFieldChanges {
   private static final Comparator<FieldChange> ORDER =

@@ -55,6 +55,11 @@ public final class TreeReader implements Ancestry, AutoCloseable {
     return new NodeReader(partitions);
   }
 
+  /** Declares that the caller will read the whole partition, so that its index is derived once. */
+  public void beginTraversal(long placementKey) {
+    partitions.beginTraversal(placementKey);
+  }
+
   /** See {@link InsertedSubtree#open}. */
   public @Nullable InsertedSubtree openInsertedSubtree(NodeId top, long timestamp, int maxBytes) {
     return InsertedSubtree.open(partitions, top, timestamp, maxBytes);

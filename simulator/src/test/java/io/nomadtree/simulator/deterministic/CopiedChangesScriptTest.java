@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Placement;
-import io.nomadtree.protocol.SyncFrame;
 import io.nomadtree.core.codec.Chunks;
 import io.nomadtree.protocol.NodeUpdate;
+import io.nomadtree.protocol.SyncFrame;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -48,7 +48,9 @@ class CopiedChangesScriptTest extends ScriptedTestBase {
     rep.pinToNode(1);
     NodeId orders = shareEnsured(acme, "orders");
     share(tx -> tx.delete(orders));
-    commit(office, tx -> tx.insert(tx.ensure(acme, "orders"), "large", Map.of("total", 1), Placement.SPREAD));
+    commit(
+        office,
+        tx -> tx.insert(tx.ensure(acme, "orders"), "large", Map.of("total", 1), Placement.SPREAD));
     sync(rep);
 
     assertThat(getNumber("/west/acme/orders/large", "total")).isOne();

@@ -12,7 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The round trips of a sync under rules, with 80 ms of virtual time between any two nodes. */
 class RoundTripScriptTest extends ScriptedTestBase {
@@ -21,10 +21,14 @@ class RoundTripScriptTest extends ScriptedTestBase {
 
   /** The download waits for those other sales of the product that can commit below it. */
   @ParameterizedTest
-  @ValueSource(ints = {0, 12})
-  void usualSyncTakesThreeRoundTrips(int sellerCount) {
+  @CsvSource({"0, false", "12, false", "0, true"})
+  void usualSyncTakesThreeRoundTrips(int sellerCount, boolean readsShardOutsideCommit) {
     NodeId account = insertOnShard(2, insertOnShard(2, west));
     NodeId product = insertOnShard(3, insertOnShard(3, west));
+    if (readsShardOutsideCommit) {
+      NodeId prices = insertOnShard(1, NodeId.ROOT);
+      commit(office, tx -> tx.rename(prices, "prices"));
+    }
     TransactionId setup = commit(office, tx -> tx.set(product, "stock", 1000));
     RuleOperator.installRules(
         simulation,
@@ -37,8 +41,11 @@ class RoundTripScriptTest extends ScriptedTestBase {
         DeviceState.newBuilder().setHomeKey(account.placementKey()).build(), List.of());
     rep =
         fleet.addDevice(
-            new Principal("west-rep", false, List.of(), List.of("/west"), List.of()), store);
-    rep.getDevice().subscribe("/west");
+            new Principal("west-rep", false, List.of("/prices"), List.of("/west"), List.of()),
+            store);
+    rep.getDevice()
+        .subscribe(
+            readsShardOutsideCommit ? new String[] {"/west", "/prices"} : new String[] {"/west"});
     rep.pinToNode(2);
     sync(rep);
     List<SimulatedDevice> sellers = new ArrayList<>();

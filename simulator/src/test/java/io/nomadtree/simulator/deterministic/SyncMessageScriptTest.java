@@ -245,11 +245,41 @@ class SyncMessageScriptTest {
     simulation.getNode(getShardId(PRICES_INDEX)).start();
   }
 
-  /** Its logged ceiling lets the leader serve the watermark, but a successor could exist. */
   @Test
-  void waitsUntilShardOutsideTheCommitConfirmsItsLeader() {
+  void confirmsDistantLeadersDuringTheUpload() {
     populate(12);
     fleet.drain(List.of(rep));
+    separateNodes();
+    rep.getDevice().transact(this::addOrder);
+    List<ShardRequest> calls =
+        recordSync("distant nodes").stream()
+            .filter(call -> call.getShardId() == getShardId(PRICES_INDEX))
+            .map(RpcMessage::getRequest)
+            .toList();
+
+    assertThat(calls)
+        .map(call -> call.getScan().getSkipsConfirmation())
+        .containsExactly(false, true);
+    assertThat(calls.getFirst().getScan().getTasks()).isEmpty();
+  }
+
+  /** Puts 40 ms between any two nodes, and syncs until the leaders have measured that. */
+  private void separateNodes() {
+    simulation.getNetwork().setMinLatencyMillis(20);
+    for (int i = 0; i < 20; i++) {
+      commit(rep, this::addOrder);
+    }
+  }
+
+  /** Its logged ceiling lets the leader serve the watermark, but a successor could exist. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void waitsUntilShardOutsideTheCommitConfirmsItsLeader(boolean areNodesDistant) {
+    populate(12);
+    fleet.drain(List.of(rep));
+    if (areNodesDistant) {
+      separateNodes();
+    }
     commit(rep, this::addOrder);
     long watermark = rep.getDevice().getWatermark();
     int leaderNodeId = getShardId(PRICES_INDEX);
@@ -259,7 +289,7 @@ class SyncMessageScriptTest {
         .forEach(nodeId -> simulation.getNetwork().block(leaderNodeId, nodeId));
     TransactionId order = rep.getDevice().transact(this::addOrder).id();
     rep.startSync(0);
-    simulation.runFor(200);
+    simulation.runFor(areNodesDistant ? 300 : 200);
 
     assertThat(rep.getDevice().findVerdict(order)).isNotNull();
     assertThat(rep.getDevice().getWatermark()).isEqualTo(watermark);
