@@ -1,6 +1,6 @@
 /** The part of queries.ts that runs in a page. */
-import { IndexedDbStorage } from "../src/browser.js";
 import { Device, NODE_NAME, type ChildQuery } from "../src/index.js";
+import { openStorage } from "../test/page-module.js";
 
 const PATH = "/products";
 const FIRST_PAGE = { orderBy: "title", searchFields: ["title", NODE_NAME], limit: 20 };
@@ -15,7 +15,7 @@ const QUERIES: Record<string, ChildQuery> = {
 const REPETITION_COUNT = 20;
 
 async function openDevice(token: string): Promise<Device> {
-  return Device.open(await IndexedDbStorage.open("benchmark"), { urls: [location.origin], token });
+  return Device.open(await openStorage("benchmark"), { urls: [location.origin], token });
 }
 
 function timeMillis(action: () => unknown): number {

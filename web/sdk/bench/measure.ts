@@ -1,7 +1,7 @@
 /** The measurements, which run unchanged in Node.js and in a page. */
 import { createPinnedReference, Device, type ClientOptions, type Storage } from "../src/index.js";
 
-export { IndexedDbStorage } from "../src/browser.js";
+export { openStorage } from "../test/page-module.js";
 
 const ORDER_COUNT = 2000;
 const LINE_COUNT = 4;

@@ -47,7 +47,7 @@ async function measureInChromium(directory: string, path: `/${string}`) {
     return await page.evaluate(
       ({ token, path }) =>
         benchmark.measureDevice(
-          () => benchmark.IndexedDbStorage.open("benchmark"),
+          () => benchmark.openStorage("benchmark"),
           { urls: [location.origin], token },
           path,
         ),

@@ -1,4 +1,4 @@
-/** The entry point `@nomadtree/sdk`. The durable storages are in `/browser` and `/node`. */
+/** The entry point `@nomadtree/sdk`. The durable storages are in `/browser`, `/node` and `/react-native`. */
 export { findAttachment, type Attachment } from "./attachments/attachment.js";
 export type { AttachmentResult, PendingAttachment } from "./attachments/device-attachments.js";
 export { Device } from "./device.js";

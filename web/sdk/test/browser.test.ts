@@ -124,6 +124,29 @@ test("a tab follows the downloads of another, whose former pages are deleted", a
   expect(await countBytes()).toBeLessThan(formerByteCount / 2);
 });
 
+test("moves the replica of a tab without SQLite into a file, and needs no download", async () => {
+  const tree = await createTree();
+  const module = new URL("page-module.ts", import.meta.url);
+  const page = await openPageWithModule(context, urls[0], module, "sdk");
+  onTestFinished(() => page.close());
+  await page.evaluate(
+    async ([path, options, acme]) => {
+      const device = await sdk.Device.open(await sdk.IndexedDbStorage.open(path), options);
+      await device.subscribe([path]);
+      await device.sync();
+      await device.transact((tx) => tx.add(acme, "total", 5));
+      await device.close();
+    },
+    [tree.path, cluster, tree.acme] as const,
+  );
+
+  const { tab } = await openTab(tree);
+
+  expect(await tab.evaluate(({ total }) => total)).toBe("5");
+  const values = await page.evaluate((name) => sdk.measureReplicaValues(name), tree.path);
+  expect(values.map(([key]) => key.split("/")[1])).toEqual(["map", "segment"]);
+});
+
 test("saves with a damaged replica, and downloads that again", async () => {
   const tree = await createTree();
   await commitTransaction(tree.office, (tx) => insertRandomNodes(tx, tree.bolt, 300));

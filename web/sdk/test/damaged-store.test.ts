@@ -1,14 +1,16 @@
 /** A store has one owner. If it is damaged, it uploads what is intact, and reports the rest. */
 import { spawnSync } from "node:child_process";
-import { readdir, readFile, rm, symlink, writeFile } from "node:fs/promises";
+import { cp, readdir, readFile, rm, symlink, writeFile } from "node:fs/promises";
 import { join, relative } from "node:path";
 import { expect, test } from "vitest";
 import { MemoryStorage, type Device, type NodeId } from "../src/index.js";
 import { DirectoryStorage } from "../src/node.js";
 import { createTree, listNodes, openDevice, syncDevice } from "./fixtures.js";
+import { LevelStorage } from "./level-storage.js";
 import { createDirectory } from "./store-files.js";
 
 const ORDER_COUNT = 20;
+const DATABASE = "device.sqlite";
 
 function formatName(index: number): string {
   return `order-${String(index).padStart(2, "0")}`;
@@ -28,17 +30,23 @@ function flipBits(content: Uint8Array, text: string, mask: number): Uint8Array {
   return content.map((byte, index) => (index === offset ? byte ^ mask : byte));
 }
 
-/** Returns a restarted device, after `damage` has changed the files with its orders. */
+/**
+ * Returns a restarted device, after `damage` has changed the files with its orders. All but
+ * `DATABASE` are those of a LevelDB store, which the restart migrates.
+ */
 async function openDamagedStore(namePart: string, damage: (content: Buffer) => Uint8Array) {
   const { openRep, acme } = await createTree();
   const directory = await createDirectory();
-  const rep = await openRep({}, await DirectoryStorage.open(directory));
+  const isLevel = namePart !== DATABASE;
+  const rep = await openRep({}, await (isLevel ? LevelStorage : DirectoryStorage).open(directory));
   const ids = await saveOrders(rep, acme);
   await rep.close();
-  if (namePart !== ".log") {
-    await (await DirectoryStorage.open(directory)).close();
+  if (isLevel && namePart !== ".log") {
+    await (await LevelStorage.open(directory)).close();
   }
-  for (const name of (await readdir(directory)).filter((each) => each.includes(namePart))) {
+  for (const name of (await readdir(directory)).filter(
+    (each) => each.includes(namePart) && !each.endsWith("-journal"),
+  )) {
     await writeFile(join(directory, name), damage(await readFile(join(directory, name))));
   }
   const device = await openDevice({}, await DirectoryStorage.open(directory));
@@ -51,6 +59,8 @@ async function openDamagedStore(namePart: string, damage: (content: Buffer) => U
 }
 
 test.each([
+  [DATABASE, 0],
+  [DATABASE, ORDER_COUNT - 1],
   [".log", 3],
   [".log", ORDER_COUNT - 1],
   [".ldb", 0],
@@ -73,11 +83,12 @@ test.each([
   },
 );
 
-test.each([".log", ".ldb"])(
+test.each([DATABASE, ".log", ".ldb"])(
   "reports each order in a zeroed part of a %s file",
   async (extension) => {
     const { device, ids, lostIndexes } = await openDamagedStore(extension, (content) => {
-      const offset = content.indexOf(formatName(8));
+      // SQLite fills a page from its end, so the later orders come first.
+      const offset = content.indexOf(formatName(8)) - (extension === DATABASE ? 2000 : 0);
       return content.fill(0, offset, offset + 2048);
     });
 
@@ -91,8 +102,13 @@ test.each([".log", ".ldb"])(
   },
 );
 
-test.each([0x01, 0x03])("loses no order in silence if mask %i changes a key", async (mask) => {
-  const { device, lostIndexes } = await openDamagedStore(".ldb", (table) =>
+test.each([
+  [0x01, DATABASE],
+  [0x03, DATABASE],
+  [0x01, ".ldb"],
+  [0x03, ".ldb"],
+])("loses no order in silence if mask %i changes a key in a %s file", async (mask, namePart) => {
+  const { device, lostIndexes } = await openDamagedStore(namePart, (table) =>
     flipBits(table, "000000000000001", mask),
   );
 
@@ -101,6 +117,12 @@ test.each([0x01, 0x03])("loses no order in silence if mask %i changes a key", as
 });
 
 test.each<[string, string, (content: Buffer) => Uint8Array]>([
+  ["a zeroed first page", DATABASE, (content) => content.fill(0, 0, 4096)],
+  ["a header that forbids writes", DATABASE, (content) => content.fill(9, 18, 19)],
+  ["a changed version", DATABASE, (content) => content.fill(9, 63, 64)],
+  ["a changed schema", DATABASE, (content) => flipBits(content, "frame BLOB", 0x03)],
+  ["a zeroed index page", DATABASE, (content) => content.fill(0, 3 * 4096, 4 * 4096)],
+  ["a changed bit in an order", DATABASE, (content) => flipBits(content, formatName(5), 0x10)],
   ["a zeroed manifest", "MANIFEST", (content) => content.fill(0)],
   ["a changed manifest", "MANIFEST", (content) => content.fill(0xff, 60, 61)],
   ["a truncated manifest", "MANIFEST", (content) => content.subarray(0, -10)],
@@ -112,6 +134,51 @@ test.each<[string, string, (content: Buffer) => Uint8Array]>([
 
   expect(lostIndexes).toEqual([]);
   expect(device.getRefusals()).toEqual([]);
+});
+
+test.each<[string, (content: Buffer) => Uint8Array]>([
+  ["both states", (content) => content.subarray(0, -2 * 4096).fill(0, 4096, 2 * 4096)],
+  ["all its content", () => new Uint8Array()],
+])("reports the loss of the last orders if the database has lost %s", async (_, damage) => {
+  const { device, lostIndexes } = await openDamagedStore(DATABASE, damage);
+
+  expect(lostIndexes).toContain(ORDER_COUNT - 1);
+  expect(device.getRefusals()).toMatchObject([{ transaction: { metadata: { label: "damaged" } } }]);
+  expect(device.getSubscriptions()).toHaveLength(1);
+});
+
+test("reports each order on the last pages of the database", async () => {
+  const { device, ids, lostIndexes } = await openDamagedStore(DATABASE, (content) =>
+    content.subarray(0, -2 * 4096),
+  );
+
+  expect(device.getRefusals()).toHaveLength(lostIndexes.length);
+  expect(device.getRefusals().at(-1)?.transaction.id).toBe(ids.at(-1));
+});
+
+test("reports a loss once, also if a kill follows the repair of the file", async () => {
+  const directory = await createDirectory();
+  const reopenDevice = async () => openDevice({}, await DirectoryStorage.open(directory));
+  await (await reopenDevice()).close();
+  await writeFile(join(directory, DATABASE), "");
+  await (await DirectoryStorage.open(directory)).close();
+
+  for (let round = 0; round < 2; round++) {
+    const device = await reopenDevice();
+    expect(device.getPendingTransactions()).toMatchObject([{ metadata: { label: "damaged" } }]);
+    await device.close();
+  }
+});
+
+test("refuses a database of a newer schema, and leaves it unchanged", async () => {
+  const directory = await createDirectory();
+  await (await DirectoryStorage.open(directory)).close();
+  const content = (await readFile(join(directory, DATABASE))).fill(2, 63, 64).fill(2, 71, 72);
+  await writeFile(join(directory, DATABASE), content);
+
+  await expect(DirectoryStorage.open(directory)).rejects.toThrow(/schema version 2/);
+
+  expect((await readFile(join(directory, DATABASE))).equals(content)).toBe(true);
 });
 
 test("uploads the intact orders of a table that has lost a block and its index", async () => {
@@ -127,10 +194,10 @@ test("uploads the intact orders of a table that has lost a block and its index",
 // Zeros in a value can look like the restart points at the end of a block.
 test("finds the blocks after a lost one in a table of zeros without an index", async () => {
   const directory = await createDirectory();
-  const earlier = await DirectoryStorage.open(directory);
+  const earlier = await LevelStorage.open(directory);
   const names = Array.from({ length: ORDER_COUNT }, (_, index) => formatName(index));
   await earlier.write(new Map(names.map((name) => [name, new Uint8Array(1500)])));
-  await earlier.eraseDeleted();
+  await earlier.compact();
   await earlier.close();
   const path = join(
     directory,
@@ -157,18 +224,20 @@ test("keeps the subscriptions if the state and the identity are both lost", asyn
 test("reads the newest records after the manifest of several levels is lost", async () => {
   const directory = await createDirectory();
   const writeRound = async (round: number) => {
-    const storage = await DirectoryStorage.open(directory);
+    const storage = await LevelStorage.open(directory);
     await storage.write(new Map([["key", Uint8Array.of(round)]]));
     await storage.write(new Map([[`round-${round}`, Uint8Array.of(round)]]));
     await storage.close();
   };
   for (let round = 1; round <= 12; round++) {
     await writeRound(round);
+    const copy = await createDirectory();
+    await cp(directory, copy, { recursive: true });
     if (round % 3 === 0) {
-      await rm(join(directory, "CURRENT"));
+      await rm(join(copy, "CURRENT"));
     }
 
-    const storage = await DirectoryStorage.open(directory);
+    const storage = await DirectoryStorage.open(copy);
 
     expect((await storage.read("key"))?.[0]).toBe(round);
     expect(await storage.readRange("round-", "round~")).toHaveLength(round);

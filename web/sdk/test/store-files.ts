@@ -1,12 +1,23 @@
 import { randomInt } from "node:crypto";
-import { readdir, readFile, rm } from "node:fs/promises";
-import { join } from "node:path";
+import { mkdir, readdir, readFile, rm, writeFile } from "node:fs/promises";
+import { dirname, join } from "node:path";
 import { onTestFinished } from "vitest";
 import { createTemporaryDirectory } from "../../test-support/cluster.js";
 
 export async function createDirectory(): Promise<string> {
   const directory = await createTemporaryDirectory();
   onTestFinished(() => rm(directory, { recursive: true }));
+  return directory;
+}
+
+/** Returns a directory with the files that `release` wrote. */
+export async function createReleaseStore(release: string): Promise<string> {
+  const directory = await createDirectory();
+  const files = await readFile(new URL(`store-release-${release}.json`, import.meta.url), "utf8");
+  for (const [name, content] of Object.entries(JSON.parse(files) as Record<string, string>)) {
+    await mkdir(dirname(join(directory, name)), { recursive: true });
+    await writeFile(join(directory, name), content, "base64");
+  }
   return directory;
 }
 

@@ -110,7 +110,7 @@ test("opens and uploads all orders after saves have exhausted the reserve", asyn
   expect(reopened.getRefusals()).toEqual([]);
 });
 
-// LevelDB cannot reserve space inside its log, so the other program gets most of each block.
+// The reserve is outside the database, so the other program gets most of each block.
 test.fails("saves orders while another program keeps taking all free space", async (context) => {
   const disk = await mountDisk(context);
   const { openRep, acme } = await createTree();

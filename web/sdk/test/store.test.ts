@@ -1,8 +1,7 @@
 /** What a device keeps through restarts, crashes and failed writes. */
-import { mkdir, readFile, writeFile } from "node:fs/promises";
-import { dirname, join } from "node:path";
+import { readFile } from "node:fs/promises";
 import { expect, test } from "vitest";
-import { createDirectory, listFilesWithText } from "./store-files.js";
+import { createDirectory, createReleaseStore, listFilesWithText } from "./store-files.js";
 import { MemoryStorage, ROOT_ID, type Batch } from "../src/index.js";
 import { DirectoryStorage } from "../src/node.js";
 import { DeviceStore } from "../src/store/device-store.js";
@@ -16,6 +15,7 @@ import {
   readField,
   syncDevice,
 } from "./fixtures.js";
+import { LevelStorage } from "./level-storage.js";
 
 /** Keeps a copy of its records after each write, and can fail. */
 class RecordingStorage extends MemoryStorage {
@@ -251,7 +251,7 @@ test("opens a store of format 2, with the work of each subject", async () => {
     caches: Record<string, EncodedRecords>;
   };
   const directory = await createDirectory();
-  const storage = await DirectoryStorage.open(directory);
+  const storage = await LevelStorage.open(directory);
   await storage.write(decodeRecords(records));
   for (const [name, values] of Object.entries(caches)) {
     await storage.getCache(name).write(decodeRecords(values));
@@ -291,12 +291,7 @@ test("notices a change to a transaction of format 2 after the upgrade", async ()
 test.each(["0.2.0", "0.3.0"])(
   "opens and extends the files that release %s wrote",
   async (release) => {
-    const directory = await createDirectory();
-    const files = await readFile(new URL(`store-release-${release}.json`, import.meta.url), "utf8");
-    for (const [name, content] of decodeRecords(JSON.parse(files) as EncodedRecords)) {
-      await mkdir(dirname(join(directory, name)), { recursive: true });
-      await writeFile(join(directory, name), content);
-    }
+    const directory = await createReleaseStore(release);
 
     for (const savedCount of [0, 1]) {
       const storage = await DirectoryStorage.open(directory);
@@ -317,9 +312,10 @@ test.each(["0.2.0", "0.3.0"])(
 
 test("opens a store of format 1, and can erase its replica", async () => {
   const directory = await createDirectory();
-  const storage = await DirectoryStorage.open(directory);
+  const storage = await LevelStorage.open(directory);
   await storage.write(decodeRecords((await readFixture(1)) as EncodedRecords));
-  await (await openDevice({}, storage)).close();
+  await storage.close();
+  await (await openDevice({}, await DirectoryStorage.open(directory))).close();
 
   const device = await openDevice({}, await DirectoryStorage.open(directory));
 

@@ -1,3 +1,4 @@
+import { sha256 } from "@noble/hashes/sha2.js";
 import { concatBytes } from "@noble/hashes/utils.js";
 import { formatKey } from "../model/ids.js";
 import type { Cache, Storage } from "./storage.js";
@@ -75,7 +76,10 @@ export class ChunkCache {
   }
 }
 
-/** The native digest is many times faster than one in JavaScript. */
+/** The native digest is many times faster than one in JavaScript. React Native lacks it. */
 async function computeDigest(bytes: Uint8Array): Promise<Uint8Array> {
+  if (!("subtle" in crypto)) {
+    return sha256(bytes);
+  }
   return new Uint8Array(await crypto.subtle.digest("SHA-256", bytes as Uint8Array<ArrayBuffer>));
 }

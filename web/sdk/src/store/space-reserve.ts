@@ -36,7 +36,7 @@ export function isOutOfSpace(error: unknown): boolean {
     error instanceof Error &&
     (error.name === "QuotaExceededError" ||
       (error instanceof SqliteError && error.isOutOfSpace) ||
-      // LevelDB reports the system's error as text only.
+      // Not every platform gives the system's error a code.
       /no space left|quota exceeded|not enough space/i.test(error.message) ||
       isOutOfSpace(error.cause))
   );

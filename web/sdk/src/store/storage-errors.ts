@@ -1,9 +1,14 @@
 import { describeError, NomadtreeError } from "../model/errors.js";
+import { SqliteError } from "./sqlite/sql-database.js";
 
 /** A browser keeps a large value in a file of its own, and reports that file's loss by this name. */
 export function isUnreadable(error: unknown): boolean {
   const { name, code } = error as { name?: unknown; code?: unknown };
-  return name === "NotReadableError" || code === "EIO" || code === "LEVEL_CORRUPTION";
+  return (
+    name === "NotReadableError" ||
+    code === "EIO" ||
+    (error instanceof SqliteError && error.isDamage)
+  );
 }
 
 /** A write has failed, but the next open can find it. */

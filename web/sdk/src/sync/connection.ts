@@ -1,4 +1,5 @@
 import { create, fromBinary, type DescMessage, type MessageShape } from "@bufbuild/protobuf";
+import { concatBytes } from "@noble/hashes/utils.js";
 import { sizeDelimitedDecodeStream } from "@bufbuild/protobuf/wire";
 import {
   ErrorCode,
@@ -230,7 +231,7 @@ async function joinParts(parts: BodyParts): Promise<Uint8Array> {
   for await (const part of parts) {
     receivedParts.push(part);
   }
-  return new Uint8Array(await new Blob(receivedParts).arrayBuffer());
+  return concatBytes(...receivedParts);
 }
 
 /**

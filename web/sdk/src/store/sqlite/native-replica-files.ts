@@ -1,4 +1,4 @@
-import type { ListableCache, SpaceReserve } from "../space-reserve.js";
+import type { SpaceReserve } from "../space-reserve.js";
 import {
   CONNECTION_PRAGMAS,
   CREATION_PRAGMAS,
@@ -11,17 +11,12 @@ import {
   type ReplicaFiles,
 } from "./replica-files.js";
 import type { SqlDatabase } from "./sql-database.js";
-
-/** A directory with one file for each value, some of which are databases. */
-export interface DatabaseDirectory extends ListableCache {
-  /** Opens or creates the database in the file `name`. The directory exists. */
-  openDatabase(name: string): SqlDatabase;
-}
+import type { StoreDirectory } from "./store-directory.js";
 
 /** Replica files that SQLite itself reads and writes, with a write-ahead log. */
 export class NativeReplicaFiles implements ReplicaFiles {
   constructor(
-    private readonly directory: DatabaseDirectory,
+    private readonly directory: StoreDirectory,
     private readonly reserve: SpaceReserve,
   ) {}
 
@@ -65,7 +60,7 @@ export class NativeReplicaFiles implements ReplicaFiles {
   ): Promise<ReplicaFile> {
     const database = this.directory.openDatabase(name);
     try {
-      database.execute(`${CONNECTION_PRAGMAS}; PRAGMA synchronous = FULL`);
+      database.execute(`${CONNECTION_PRAGMAS}; PRAGMA synchronous = FULL; PRAGMA fullfsync = ON`);
       await prepare(database);
     } catch (error) {
       database.close();

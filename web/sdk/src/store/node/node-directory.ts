@@ -1,16 +1,33 @@
-import { mkdir, open, readdir, rm, writeFile } from "node:fs/promises";
+import { link, mkdir, open, readdir, rename, rm, writeFile } from "node:fs/promises";
 import { dirname, join } from "node:path";
-import { readWholeFile } from "./file-reads.js";
-import { NodeSqlite } from "./node/node-sqlite.js";
-import type { DatabaseDirectory } from "./sqlite/native-replica-files.js";
-import type { SqlDatabase } from "./sqlite/sql-database.js";
+import type { SqlDatabase } from "../sqlite/sql-database.js";
+import type { FilePages, StoreDirectory } from "../sqlite/store-directory.js";
+import { readPages, readWholeFile } from "./file-reads.js";
+import { NodeSqlite } from "./node-sqlite.js";
 
-/** A directory with one file for each value. Deleting one needs no space, unlike in LevelDB. */
-export class DirectoryCache implements DatabaseDirectory {
+export class NodeDirectory implements StoreDirectory {
   constructor(private readonly directory: string) {}
+
+  getSubdirectory(name: string): NodeDirectory {
+    return new NodeDirectory(join(this.directory, name));
+  }
 
   openDatabase(name: string): SqlDatabase {
     return new NodeSqlite(join(this.directory, name));
+  }
+
+  readPages(name: string): Promise<FilePages> {
+    return readPages(join(this.directory, name));
+  }
+
+  async renameFile(name: string, newName: string): Promise<void> {
+    await rename(join(this.directory, name), join(this.directory, newName));
+    await syncFile(this.directory);
+  }
+
+  linkFile(name: string, newName: string): Promise<void> {
+    const paths = [join(this.directory, name), join(this.directory, newName)] as const;
+    return link(...paths).catch(() => rename(...paths));
   }
 
   async listKeys(): Promise<string[]> {
@@ -66,7 +83,7 @@ export class DirectoryCache implements DatabaseDirectory {
   }
 }
 
-export async function syncFile(path: string): Promise<void> {
+async function syncFile(path: string): Promise<void> {
   // Windows cannot sync a directory, nor a file that is open for reading only.
   if (process.platform !== "win32") {
     const file = await open(path);

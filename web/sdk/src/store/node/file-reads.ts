@@ -1,15 +1,6 @@
 /** Reads of a file that can have bad sectors. */
 import { open, readFile, stat } from "node:fs/promises";
-
-/** An operating system fails the read of a whole page. */
-export const PAGE_BYTES = 4096;
-
-export interface FilePages {
-  /** It has zeros for each unreadable page. */
-  readonly content: Buffer;
-  readonly pageCount: number;
-  readonly failedOffsets: ReadonlySet<number>;
-}
+import { DISK_PAGE_BYTES, type FilePages } from "../sqlite/store-directory.js";
 
 /** `readFile` takes the short read before a bad sector for the end of the file. This throws EIO. */
 export async function readWholeFile(path: string): Promise<Buffer> {
@@ -23,24 +14,28 @@ export async function readWholeFile(path: string): Promise<Buffer> {
 }
 
 export async function readPages(path: string): Promise<FilePages> {
+  const whole = await readWholeFile(path).catch(ignoreIoError);
+  if (whole) {
+    return { content: whole, failedOffsets: new Set() };
+  }
   const file = await open(path);
   try {
     const content = Buffer.alloc((await file.stat()).size);
     const failedOffsets = new Set<number>();
-    for (let offset = 0; offset < content.length; offset += PAGE_BYTES) {
-      const length = Math.min(PAGE_BYTES, content.length - offset);
+    for (let offset = 0; offset < content.length; offset += DISK_PAGE_BYTES) {
+      const length = Math.min(DISK_PAGE_BYTES, content.length - offset);
       const result = await file.read(content, offset, length, offset).catch(ignoreIoError);
       if (result?.bytesRead !== length) {
         failedOffsets.add(offset);
       }
     }
-    return { content, pageCount: Math.ceil(content.length / PAGE_BYTES), failedOffsets };
+    return { content, failedOffsets };
   } finally {
     await file.close();
   }
 }
 
-export function ignoreIoError(error: unknown): undefined {
+function ignoreIoError(error: unknown): undefined {
   if ((error as NodeJS.ErrnoException).code !== "EIO") {
     throw error;
   }

@@ -1,5 +1,5 @@
 /** The blocks of LevelDB's tables, as in its doc/table_format.md and table/block_builder.cc. */
-import { BinaryReader, BinaryWriter } from "@bufbuild/protobuf/wire";
+import { BinaryReader } from "@bufbuild/protobuf/wire";
 import { uncompress } from "snappyjs";
 import { computeLevelChecksum, findChecksumOffset } from "./level-checksum.js";
 
@@ -27,7 +27,7 @@ interface BlockEntry {
   readonly value: Uint8Array;
 }
 
-export function hasFooter(table: Buffer): boolean {
+function hasFooter(table: Buffer): boolean {
   return table.subarray(-MAGIC.length).equals(MAGIC);
 }
 
@@ -68,32 +68,6 @@ export function scanDataBlocks(table: Buffer): { handles: BlockHandle[]; isCompl
     start = (handle?.end ?? findDamageEnd(table, start)) + TRAILER_BYTES;
   }
   return { handles, isComplete: false };
-}
-
-/** Returns what makes `table` one of the blocks in `handles`: an empty meta index, an index and a footer. */
-export function encodeIndex(table: Buffer, handles: readonly BlockHandle[]): Buffer {
-  const metaIndex = encodeBlock([]);
-  const index = encodeBlock(
-    handles.flatMap((handle) =>
-      readEntries(table, handle)
-        .slice(-1)
-        .map(({ key }) => ({ key, value: encodeHandle(handle) })),
-    ),
-  );
-  const indexStart = table.length + metaIndex.length;
-  const footerHandles = [
-    encodeHandle({ start: table.length, end: indexStart - TRAILER_BYTES }),
-    encodeHandle({ start: indexStart, end: indexStart + index.length - TRAILER_BYTES }),
-  ];
-  const paddedHandles = Buffer.concat(footerHandles, FOOTER_BYTES - MAGIC.length);
-  return Buffer.concat([metaIndex, index, paddedHandles, MAGIC]);
-}
-
-/** Returns a table that has `entries` in one block. */
-export function encodeTable(entries: readonly BlockEntry[]): Buffer {
-  const block = encodeBlock(entries);
-  const handle = { start: 0, end: block.length - TRAILER_BYTES };
-  return Buffer.concat([block, encodeIndex(block, [handle])]);
 }
 
 /** Overwrites the blocks up to `last` with one damaged span, whose end `scanDataBlocks` finds. */
@@ -183,21 +157,4 @@ function findDamageEnd(table: Buffer, start: number): number {
 function readHandle(reader: BinaryReader): BlockHandle {
   const start = reader.uint32();
   return { start, end: start + reader.uint32() };
-}
-
-function encodeHandle({ start, end }: BlockHandle): Uint8Array {
-  return new BinaryWriter()
-    .uint32(start)
-    .uint32(end - start)
-    .finish();
-}
-
-/** Returns a block with its trailer. It has one restart point, and its keys share no prefix. */
-function encodeBlock(entries: readonly BlockEntry[]): Buffer {
-  const writer = new BinaryWriter();
-  for (const { key, value } of entries) {
-    writer.uint32(0).uint32(key.length).uint32(value.length).raw(key).raw(value);
-  }
-  const block = writer.fixed32(0).fixed32(1).uint32(UNCOMPRESSED).finish();
-  return Buffer.concat([block, new BinaryWriter().fixed32(computeLevelChecksum(block)).finish()]);
 }

@@ -1,46 +1,51 @@
-/**
- * LevelDB's recovery silently skips the rest of a 32 KiB block after a damaged log record. This
- * gives each damaged span a valid header of an unknown type, so that it skips that span alone. The
- * format is that of LevelDB's doc/log_format.md.
- */
-import { open, readdir } from "node:fs/promises";
-import { join } from "node:path";
-import { readWholeFile } from "./file-reads.js";
+/** LevelDB's logs, as in its doc/log_format.md and db/write_batch.cc. */
+import { BinaryReader } from "@bufbuild/protobuf/wire";
 import { computeLevelChecksum } from "./level-checksum.js";
 
+export const BATCH_HEADER_BYTES = 12;
+export const PUT_TYPE = 1;
 const BLOCK_BYTES = 32 << 10;
 const HEADER_BYTES = 7;
 const LENGTH_OFFSET = 4;
 const TYPE_OFFSET = 6;
+/** SDK 0.3.0 marked a damaged span as `SKIPPED`. */
 const RecordType = { FULL: 1, FIRST: 2, MIDDLE: 3, LAST: 4, SKIPPED: 127 };
 
-/** Returns whether the last write is damaged, so that no later one can show what it held. */
-export async function repairLogs(directory: string): Promise<boolean> {
+export interface LevelWrite {
+  readonly key: string;
+  /** Undefined deletes the record. */
+  readonly value: Uint8Array | undefined;
+  readonly sequence: number;
+}
+
+/** Returns the writes of the intact batches. */
+export function readLogWrites(log: Buffer): LevelWrite[] {
+  const writes = [];
+  for (const batch of readRecoverableRecords(log).filter(
+    ({ length }) => length >= BATCH_HEADER_BYTES,
+  )) {
+    const reader = new BinaryReader(batch.subarray(BATCH_HEADER_BYTES));
+    for (let sequence = Number(batch.readBigUInt64LE()); reader.pos < reader.len; sequence++) {
+      const isPut = reader.uint32() === PUT_TYPE;
+      writes.push({ key: reader.string(), value: isPut ? reader.bytes() : undefined, sequence });
+    }
+  }
+  return writes;
+}
+
+/** No later write can show what such a write held. */
+export function hasDamagedLastWrite(logs: readonly Buffer[]): boolean {
   let isLastWriteDamaged = false;
-  for (const name of (await readdir(directory)).filter((each) => /^\d+\.log$/.test(each)).sort()) {
-    const file = await open(join(directory, name), "r+");
-    try {
-      const log = await readWholeFile(join(directory, name));
-      let isWriteIntact = false;
-      for (const { start, end, type } of listSpans(log)) {
-        if (type === undefined && end < log.length && end % BLOCK_BYTES !== 0) {
-          await file.write(
-            writeHeader(log.subarray(start, end), RecordType.SKIPPED),
-            0,
-            HEADER_BYTES,
-            start,
-          );
-        }
-        isWriteIntact ||= type === RecordType.FULL || type === RecordType.FIRST;
-        if (type === undefined || type === RecordType.SKIPPED) {
-          isWriteIntact = false;
-          isLastWriteDamaged = true;
-        } else if (isWriteIntact && (type === RecordType.FULL || type === RecordType.LAST)) {
-          isLastWriteDamaged = false;
-        }
+  for (const log of logs) {
+    let isWriteIntact = false;
+    for (const { type } of listSpans(log)) {
+      isWriteIntact ||= type === RecordType.FULL || type === RecordType.FIRST;
+      if (type === undefined || type === RecordType.SKIPPED) {
+        isWriteIntact = false;
+        isLastWriteDamaged = true;
+      } else if (isWriteIntact && (type === RecordType.FULL || type === RecordType.LAST)) {
+        isLastWriteDamaged = false;
       }
-    } finally {
-      await file.close();
     }
   }
   return isLastWriteDamaged;
@@ -53,25 +58,18 @@ export function readIntactRecords(log: Buffer): Buffer[] | undefined {
 }
 
 /** Returns the records that have no damaged or missing fragment. */
-export function readRecoverableRecords(log: Buffer): Buffer[] {
-  return locateRecords(log).map(({ record }) => record);
-}
-
-/** As `readRecoverableRecords`, with the offset at which each begins. */
-export function locateRecords(log: Buffer): { record: Buffer; offset: number }[] {
+function readRecoverableRecords(log: Buffer): Buffer[] {
   const records = [];
-  let offset = 0;
   let fragments: Buffer[] | undefined;
   for (const { start, end, type } of listSpans(log)) {
     if (type === RecordType.FULL || type === RecordType.FIRST) {
       fragments = [];
-      offset = start;
     } else if (type !== RecordType.MIDDLE && type !== RecordType.LAST) {
       fragments = undefined;
     }
     fragments?.push(log.subarray(start + HEADER_BYTES, end));
     if (fragments && (type === RecordType.FULL || type === RecordType.LAST)) {
-      records.push({ record: Buffer.concat(fragments), offset });
+      records.push(Buffer.concat(fragments));
       fragments = undefined;
     }
   }
@@ -114,19 +112,6 @@ export function findKnownRecordEnd(log: Buffer, offset: number, minLength: numbe
   return start;
 }
 
-/** Returns a log with one record. */
-export function encodeLog(record: Uint8Array): Buffer {
-  const fragments = [];
-  for (let start = 0, end; start < record.length; start = end) {
-    end = start + BLOCK_BYTES - HEADER_BYTES;
-    const { FULL, FIRST, MIDDLE, LAST } = RecordType;
-    const [innerType, finalType] = start === 0 ? [FIRST, FULL] : [MIDDLE, LAST];
-    const span = Buffer.concat([Buffer.alloc(HEADER_BYTES), record.subarray(start, end)]);
-    fragments.push(writeHeader(span, end < record.length ? innerType : finalType));
-  }
-  return Buffer.concat(fragments);
-}
-
 /** Yields each record, and each damaged span without a type. It omits an interrupted write. */
 function* listSpans(log: Buffer): Generator<{ start: number; end: number; type?: number }> {
   for (let blockStart = 0; blockStart < log.length; blockStart += BLOCK_BYTES) {
@@ -160,17 +145,6 @@ function isRecordAt(log: Buffer, start: number, blockEnd: number): boolean {
   );
 }
 
-function writeHeader(span: Buffer, type: number): Buffer {
-  span.writeUInt16LE(span.length - HEADER_BYTES, LENGTH_OFFSET);
-  span.writeUInt8(type, TYPE_OFFSET);
-  span.writeUInt32LE(computeChecksum(span));
-  return span;
-}
-
 function hasValidChecksum(record: Buffer): boolean {
-  return record.readUInt32LE() === computeChecksum(record);
-}
-
-function computeChecksum(record: Buffer): number {
-  return computeLevelChecksum(record.subarray(TYPE_OFFSET));
+  return record.readUInt32LE() === computeLevelChecksum(record.subarray(TYPE_OFFSET));
 }

@@ -1,0 +1,113 @@
+import type { SqlDatabase } from "../sqlite/sql-database.js";
+import { DISK_PAGE_BYTES, type FilePages, type StoreDirectory } from "../sqlite/store-directory.js";
+import type { ExpoDirectoryEntry, ExpoFile, ExpoModules } from "./expo-modules.js";
+import { ExpoSqlite } from "./expo-sqlite.js";
+
+/** The suffix of a complete file that is about to replace the one without it. */
+const REPLACEMENT_SUFFIX = ".next";
+
+/**
+ * A directory of `expo-file-system`, which cannot sync a file. SQLite syncs its own files and their
+ * directory, and each other file has a checksum or can be written again.
+ */
+export class ExpoDirectory implements StoreDirectory {
+  constructor(
+    private readonly modules: ExpoModules,
+    private readonly uri: string,
+  ) {}
+
+  getSubdirectory(name: string): ExpoDirectory {
+    return new ExpoDirectory(
+      this.modules,
+      new this.modules.fileSystem.Directory(this.uri, name).uri,
+    );
+  }
+
+  openDatabase(name: string): SqlDatabase {
+    return new ExpoSqlite(this.modules, this.uri, name);
+  }
+
+  /** It also completes a `renameFile` that a kill has interrupted. */
+  async listKeys(): Promise<string[]> {
+    const listNames = () => (this.#entry.exists ? this.#entry.list().map(({ name }) => name) : []);
+    for (const name of listNames().filter((each) => each.endsWith(REPLACEMENT_SUFFIX))) {
+      await this.#moveFile(name, name.slice(0, -REPLACEMENT_SUFFIX.length));
+    }
+    return listNames().sort();
+  }
+
+  async readRange(firstKey: string, endKey: string): Promise<Uint8Array[]> {
+    return Promise.all((await this.#listFiles(firstKey, endKey)).map((file) => file.bytes()));
+  }
+
+  async readPages(name: string): Promise<FilePages> {
+    const file = this.#getFile(name);
+    const content = new Uint8Array(file.size);
+    const failedOffsets = new Set<number>();
+    const handle = file.open();
+    try {
+      for (let offset = 0; offset < content.length; offset += DISK_PAGE_BYTES) {
+        const length = Math.min(DISK_PAGE_BYTES, content.length - offset);
+        handle.offset = offset;
+        const page = await handle.readBytes(length).catch(() => undefined);
+        if (page?.length === length) {
+          content.set(page, offset);
+        } else {
+          failedOffsets.add(offset);
+        }
+      }
+    } finally {
+      handle.close();
+    }
+    return { content, failedOffsets };
+  }
+
+  async write(values: ReadonlyMap<string, Uint8Array>): Promise<void> {
+    this.#entry.create({ intermediates: true, idempotent: true });
+    for (const [key, value] of values) {
+      try {
+        await this.#getFile(key).write(value);
+      } catch (error) {
+        await this.deleteRange(key, `${key}\0`);
+        throw error;
+      }
+    }
+  }
+
+  async deleteRange(firstKey: string, endKey: string): Promise<void> {
+    (await this.#listFiles(firstKey, endKey)).forEach((file) => file.delete());
+  }
+
+  async erase(): Promise<void> {
+    if ((await this.listKeys()).length > 0) {
+      this.#entry.delete();
+    }
+  }
+
+  /** The binding deletes the destination first, so the file takes a name that says where it belongs. */
+  async renameFile(name: string, newName: string): Promise<void> {
+    await this.#moveFile(name, newName + REPLACEMENT_SUFFIX);
+    await this.listKeys();
+  }
+
+  linkFile(name: string, newName: string): Promise<void> {
+    return this.#moveFile(name, newName);
+  }
+
+  get #entry(): ExpoDirectoryEntry {
+    return new this.modules.fileSystem.Directory(this.uri);
+  }
+
+  #getFile(name: string): ExpoFile {
+    return new this.modules.fileSystem.File(this.uri, name);
+  }
+
+  #moveFile(name: string, newName: string): Promise<void> {
+    return this.#getFile(name).move(this.#getFile(newName), { overwrite: true });
+  }
+
+  async #listFiles(firstKey: string, endKey: string): Promise<ExpoFile[]> {
+    const keys = (await this.listKeys()).filter((key) => key >= firstKey && key < endKey);
+    return keys.map((key) => this.#getFile(key));
+  }
+}

@@ -1,0 +1,72 @@
+import { describeError } from "../../model/errors.js";
+import {
+  ResultCode,
+  SqliteError,
+  type SqlDatabase,
+  type SqlValue,
+} from "../sqlite/sql-database.js";
+import type { ExpoDatabase, ExpoModules, ExpoStatement } from "./expo-modules.js";
+
+/** A connection of `expo-sqlite`, through its synchronous methods. */
+export class ExpoSqlite implements SqlDatabase {
+  #connection: ExpoDatabase | undefined;
+  readonly #statements = new Map<string, ExpoStatement>();
+
+  constructor({ sqlite }: ExpoModules, directoryUri: string, name: string) {
+    // Otherwise all opens of one file share a connection.
+    const options = { useNewConnection: true };
+    this.#connection = callBinding(() => sqlite.openDatabaseSync(name, options, directoryUri));
+  }
+
+  execute(sql: string): void {
+    callBinding(() => this.#getConnection().execSync(sql));
+  }
+
+  run(sql: string, ...parameters: SqlValue[]): void {
+    callBinding(() => this.#runStatement(sql, parameters));
+  }
+
+  query<Row extends SqlValue[]>(sql: string, ...parameters: SqlValue[]): Row[] {
+    return callBinding(() => this.#runStatement(sql, parameters), ResultCode.IOERR_READ) as Row[];
+  }
+
+  close(): void {
+    const connection = this.#connection;
+    this.#connection = undefined;
+    for (const statement of this.#statements.values()) {
+      try {
+        statement.finalizeSync();
+      } catch {
+        // It repeats the statement's last failure.
+      }
+    }
+    this.#statements.clear();
+    callBinding(() => connection?.closeSync());
+  }
+
+  #getConnection(): ExpoDatabase {
+    if (!this.#connection) {
+      throw new Error("the database is closed");
+    }
+    return this.#connection;
+  }
+
+  #runStatement(sql: string, parameters: SqlValue[]): unknown[] {
+    const statement = this.#statements.get(sql) ?? this.#getConnection().prepareSync(sql);
+    this.#statements.set(sql, statement);
+    return statement.executeForRawResultSync(parameters).getAllSync();
+  }
+}
+
+/** @param ioErrorCode what an I/O error means. The binding has only the primary code, as text */
+function callBinding<T>(call: () => T, ioErrorCode: number = ResultCode.IOERR): T {
+  try {
+    return call();
+  } catch (cause) {
+    const message = describeError(cause);
+    const resultCode = Number(/Error code (\d+)/.exec(message)?.[1] ?? ResultCode.ERROR);
+    throw new SqliteError(message, resultCode === ResultCode.IOERR ? ioErrorCode : resultCode, {
+      cause,
+    });
+  }
+}

@@ -1,0 +1,176 @@
+import { describeError, NomadtreeError } from "../../model/errors.js";
+import { LocalLocks } from "../local-locks.js";
+import { RESERVE_NAME, SpaceReserve } from "../space-reserve.js";
+import type {
+  Batch,
+  Cache,
+  Precondition,
+  Storage,
+  StoredRecord,
+  WriteOptions,
+} from "../storage.js";
+import { COPY_NAME, endOutage } from "./bad-sectors.js";
+import type { EarlierFormat } from "./earlier-format.js";
+import { NativeReplicaFiles } from "./native-replica-files.js";
+import { RECORD_FILE_NAME, RecordFile } from "./record-file.js";
+import { getNextKey } from "./record-table.js";
+import { ReplacedFiles } from "./replaced-files.js";
+import type { ReplicaFiles } from "./replica-files.js";
+import { ResultCode, SqliteError, type SqlDatabase } from "./sql-database.js";
+import { deleteFile, findFile, type StoreDirectory } from "./store-directory.js";
+
+/** An empty database. LevelDB locks the same file, so the lock also excludes an earlier SDK. */
+const LOCK_NAME = "LOCK";
+/** An empty directory that tells a lost database from a new one. LevelDB cannot replace it. */
+export const MARKER_NAME = "CURRENT";
+const FILE_LOCK = "file";
+
+/**
+ * A directory with the records in `device.sqlite`, and each cache and replica in a subdirectory.
+ * Only one instance, in one process, can have it open.
+ */
+export class SqliteStorage extends LocalLocks implements Storage {
+  readonly #records: RecordFile;
+  readonly #reserve: SpaceReserve;
+  readonly #copies: StoreDirectory;
+  readonly #replacedFiles: ReplacedFiles;
+  #lock: SqlDatabase | undefined;
+
+  protected constructor(
+    private readonly directory: StoreDirectory,
+    private readonly earlierFormat?: EarlierFormat,
+  ) {
+    super();
+    this.#records = new RecordFile(directory);
+    this.#reserve = new SpaceReserve(directory.getSubdirectory(RESERVE_NAME));
+    this.#copies = directory.getSubdirectory("copies");
+    this.#replacedFiles = new ReplacedFiles(directory, earlierFormat);
+  }
+
+  /** @param name of the storage, for an error message */
+  protected async start(name: string, createDirectory: () => Promise<unknown>): Promise<this> {
+    try {
+      await createDirectory();
+      this.#lock = this.directory.openDatabase(LOCK_NAME);
+      this.#lock.execute("PRAGMA journal_mode = MEMORY; BEGIN EXCLUSIVE");
+      await this.#reserve.runOpen(() => this.#openRecords());
+      // The next open repeats it after a failure.
+      if (await this.hasPendingErasure()) {
+        await this.#replacedFiles.erase().catch(() => undefined);
+      }
+      await this.#reserve.tryRefill();
+      return this;
+    } catch (cause) {
+      await this.close();
+      const isLocked = cause instanceof SqliteError && cause.hasCode(ResultCode.BUSY);
+      const reason = isLocked ? "another device has it open" : describeError(cause);
+      throw new NomadtreeError("STORE_FAILED", `cannot open store ${name}: ${reason}`, { cause });
+    }
+  }
+
+  get hasLostLastWrite(): boolean {
+    return this.#records.hasLoss;
+  }
+
+  set hasLostLastWrite(value: boolean) {
+    this.#records.hasLoss = value;
+    // After a failure, the next write stores it.
+    this.write(new Map()).catch(() => undefined);
+  }
+
+  async read(key: string): Promise<Uint8Array | undefined> {
+    return (await this.readRange(key, getNextKey(key)))[0];
+  }
+
+  readRange(firstKey: string, endKey: string, maxCount?: number): Promise<Uint8Array[]> {
+    return this.#runOnFile(({ table }) =>
+      table.readRange(firstKey, endKey, maxCount).map(({ value }) => value),
+    );
+  }
+
+  write(batch: Batch, _precondition?: Precondition, options?: WriteOptions): Promise<void> {
+    return this.#runOnFile((file) =>
+      this.#reserve.runWrite(
+        () => Promise.resolve(batch).then((values) => file.write(values)),
+        options,
+      ),
+    );
+  }
+
+  getCache(name: string): Cache {
+    return this.#reserve.limitWrites(this.directory.getSubdirectory(name));
+  }
+
+  getReplicaFiles(name: string): ReplicaFiles {
+    return new NativeReplicaFiles(this.directory.getSubdirectory(name), this.#reserve);
+  }
+
+  writeCopy(key: string, value: Uint8Array): Promise<void> {
+    return this.#copies.write(new Map([[encodeURIComponent(key), value]]));
+  }
+
+  readCopy(key: string): Promise<Uint8Array | undefined> {
+    return findFile(this.#copies, encodeURIComponent(key));
+  }
+
+  async listCopyKeys(): Promise<string[]> {
+    return (await this.#copies.listKeys()).map(decodeURIComponent);
+  }
+
+  readReplacedRecords(): Promise<StoredRecord[]> {
+    return this.#replacedFiles.readRecords();
+  }
+
+  async eraseDeleted(isForced = false): Promise<void> {
+    await this.#runOnFile((file) => this.#reserve.runWrite(() => file.rewrite()));
+    await this.#reserve.runWrite(() => this.#replacedFiles.erase(isForced));
+  }
+
+  async tryPurgeFiles(keyPrefix: string): Promise<boolean> {
+    await this.eraseDeleted();
+    return !(await this.hasPendingErasure()) && this.#replacedFiles.tryDeleteExtracts(keyPrefix);
+  }
+
+  hasPendingErasure(): Promise<boolean> {
+    return this.#replacedFiles.isErasurePending();
+  }
+
+  close(): Promise<void> {
+    return this.runLocked(FILE_LOCK, () => {
+      const lock = this.#lock;
+      this.#lock = undefined;
+      try {
+        this.#records.close();
+      } finally {
+        lock?.close();
+      }
+      return Promise.resolve();
+    });
+  }
+
+  async #openRecords(): Promise<void> {
+    const { directory, earlierFormat } = this;
+    const names = await directory.listKeys();
+    if (!names.includes(RECORD_FILE_NAME)) {
+      const found = await earlierFormat?.readStore();
+      await (found
+        ? this.#records.replace(found, async () => earlierFormat?.blockEarlierSdks())
+        : this.#records.replace({ records: [], hasLoss: names.includes(MARKER_NAME) }));
+    }
+    await this.#records.repair();
+    await earlierFormat?.deleteStore();
+    await Promise.all([endOutage(directory), deleteFile(directory, COPY_NAME)]);
+    if (!names.includes(MARKER_NAME)) {
+      await directory.getSubdirectory(MARKER_NAME).write(new Map());
+    }
+  }
+
+  #runOnFile<T>(action: (file: RecordFile) => T | Promise<T>): Promise<T> {
+    return this.runLocked(FILE_LOCK, async () => {
+      if (!this.#lock) {
+        throw new Error("the storage is closed");
+      }
+      return action(this.#records);
+    });
+  }
+}

@@ -1,0 +1,118 @@
+/** `ExpoStorage` in Node.js, on stand-ins for Expo's two modules that use real files and SQLite. */
+import * as fs from "node:fs";
+import { readFile, rename, rm, writeFile } from "node:fs/promises";
+import { join } from "node:path";
+import { expect, onTestFinished, test, vi } from "vitest";
+import { ExpoStorage, type ExpoModules } from "../src/react-native.js";
+import { NodeSqlite } from "../src/store/node/node-sqlite.js";
+import type { SqliteError } from "../src/store/sqlite/sql-database.js";
+import { commitTransaction, createTree, openDevice, readField, syncDevice } from "./fixtures.js";
+import { createDirectory, createSecret, listFilesWithText } from "./store-files.js";
+
+/** Expo's errors have only the primary code, in their text. */
+function callSqlite<T>(call: () => T): T {
+  try {
+    return call();
+  } catch (cause) {
+    const { resultCode, message } = cause as SqliteError;
+    throw new Error(`Error code ${resultCode & 0xff}: ${message}`, { cause });
+  }
+}
+
+class Entry {
+  readonly uri: string;
+
+  constructor(...uris: string[]) {
+    this.uri = join(...uris);
+  }
+
+  get exists(): boolean {
+    return fs.existsSync(this.uri);
+  }
+
+  get size(): number {
+    return fs.statSync(this.uri).size;
+  }
+
+  create = () => void fs.mkdirSync(this.uri, { recursive: true });
+  list = () => fs.readdirSync(this.uri).map((name) => ({ name }));
+  delete = () => fs.rmSync(this.uri, { recursive: true });
+  bytes = () => readFile(this.uri);
+  write = (content: Uint8Array) => writeFile(this.uri, content);
+
+  open() {
+    const content = fs.readFileSync(this.uri);
+    return {
+      offset: 0,
+      readBytes(length: number) {
+        return Promise.resolve(content.subarray(this.offset, this.offset + length));
+      },
+      close: () => undefined,
+    };
+  }
+
+  async move({ uri }: { uri: string }): Promise<void> {
+    await rm(uri, { force: true });
+    await rename(this.uri, uri);
+  }
+}
+
+async function createSetup() {
+  // React Native has no `crypto.subtle`.
+  vi.stubGlobal("crypto", { getRandomValues: crypto.getRandomValues.bind(crypto) });
+  onTestFinished(() => void vi.unstubAllGlobals());
+  const documents = await createDirectory();
+  const openDatabaseSync: ExpoModules["sqlite"]["openDatabaseSync"] = (name, _, directory) => {
+    const database = callSqlite(() => new NodeSqlite(join(directory, name)));
+    return {
+      execSync: (sql) => callSqlite(() => database.execute(sql)),
+      prepareSync: (sql) => ({
+        executeForRawResultSync: (parameters) => {
+          const rows = callSqlite(() => database.query(sql, ...parameters));
+          return { getAllSync: () => rows };
+        },
+        finalizeSync: () => undefined,
+      }),
+      closeSync: () => database.close(),
+    };
+  };
+  const fileSystem = { Paths: { document: { uri: documents } }, Directory: Entry, File: Entry };
+  const openStorage = () => ExpoStorage.open("ana", { sqlite: { openDatabaseSync }, fileSystem });
+  const tree = await createTree();
+  const rep = await tree.openRep({}, await openStorage());
+  await rep.transact((tx) => tx.add(tree.acme, "total", 5));
+  return { ...tree, rep, openStorage, directory: join(documents, "nomadtree", "ana") };
+}
+
+test("keeps the replica and the outbox, has one owner, and erases the replica", async () => {
+  const { office, acme, rep, openStorage, directory } = await createSetup();
+  const secret = createSecret();
+  await commitTransaction(office, (tx) => tx.set(acme, "terms", secret));
+  await syncDevice(rep);
+  await rep.transact((tx) => tx.add(acme, "total", 1));
+  await expect(openStorage()).rejects.toThrow(/another device has it open/);
+  await rep.close();
+
+  const restarted = await openDevice({}, await openStorage());
+
+  expect(["terms", "total"].map((field) => readField(restarted, acme, field))).toEqual([
+    secret,
+    "6",
+  ]);
+  await restarted.resetCache();
+  expect(await listFilesWithText(directory, secret)).toEqual([]);
+  expect(await syncDevice(restarted)).toEqual(["committed"]);
+});
+
+test.for<[string, (file: string) => Promise<void>]>([
+  ["a zeroed first page", async (file) => writeFile(file, (await readFile(file)).fill(0, 0, 4096))],
+  ["a kill within the replacement of its database", (file) => rename(file, `${file}.next`)],
+])("uploads its order after %s", async ([, damageFile]) => {
+  const { rep, openStorage, directory } = await createSetup();
+  await rep.close();
+  await damageFile(join(directory, "device.sqlite"));
+
+  const restarted = await openDevice({}, await openStorage());
+
+  expect(await syncDevice(restarted)).toEqual(["committed"]);
+});
