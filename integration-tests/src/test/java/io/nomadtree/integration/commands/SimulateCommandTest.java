@@ -52,7 +52,7 @@ class SimulateCommandTest {
        "backOffice": {"historyStepCount": 1, "clerkCount": 1,
          "overnight": {"repricedShare": 0.2, "reassignedShare": 0.05, "mergedShare": 0.03,
                        "archivedShare": 0.03, "creditHoldShare": 0.05}},
-       "storm": {"seconds": 1, "morningCount": 3}}
+       "storm": {"seconds": 1, "morningCount": 2, "earlierStorms": [{"seconds": 1, "deviceShare": 1}]}}
       """;
   private static final String TINY_WORKLOAD =
       """
@@ -64,7 +64,8 @@ class SimulateCommandTest {
   private static final String SECOND_ROOT_WORKLOAD =
       """
       {"tree": {"root": "/second", "hasArchives": true, "hasRegions": true, "territoryCount": 4, "productCount": 100},
-       "fleet": {"deviceCount": 4}, "storm": {"seconds": 1, "maxConcurrentSyncCount": 1}}
+       "fleet": {"deviceCount": 4}, "storm": {"seconds": 1, "maxConcurrentSyncCount": 1,
+         "defersReplies": true, "earlierStorms": [{"seconds": 1, "deviceShare": 0.5}]}}
       """;
 
   private static final String DELETE_AND_MERGE_WORKLOAD =
@@ -174,10 +175,10 @@ class SimulateCommandTest {
                   "--sync-log=" + syncLog,
                   "--after-load=echo loaded >> " + hookLog,
                   "--before-storm=echo ready >> " + hookLog,
-                  "--after-storm=echo synced >> " + hookLog))
+                  "--after-storm=grep -c true " + syncLog + " >> " + hookLog))
           .as(output::toString)
           .isZero();
-      assertThat(hookLog).hasContent("loaded\nready\nsynced");
+      assertThat(hookLog).hasContent("loaded\nready\n2\nready\n4");
       assertThat(Files.readAllLines(syncLog)).hasSize(1 + 4);
     }
   }

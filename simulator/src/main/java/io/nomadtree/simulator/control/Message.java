@@ -48,14 +48,14 @@ public sealed interface Message {
   /** Syncs the devices that go offline after {@code step} steps of the history. */
   record GoOffline(int step) implements Message {}
 
-  /** Fills the outboxes. */
-  record WorkOffline(boolean precedesStorm) implements Message {}
+  /** Fills the outboxes of the devices in a storm. */
+  record PrepareStorm(int stormIndex) implements Message {}
 
-  /** Syncs every device on a morning before that of the storm. */
-  record SyncAll() implements Message {}
+  /** Fills every outbox and syncs every device, on a morning before the storms. */
+  record RunMorning() implements Message {}
 
   /** Starts the arrivals {@code delayMillis} after the message, so that clocks need not agree. */
-  record StartStorm(int delayMillis) implements Message {}
+  record StartStorm(int stormIndex, int delayMillis) implements Message {}
 
   /** Makes the devices apply the replies that the storm has deferred. */
   record ApplyReplies() implements Message {}

@@ -56,6 +56,14 @@ public final class SimulatedLink implements Connection {
     isMeasuring = true;
     arrivalNanos = scheduledArrivalNanos;
     deliveryNanos = scheduledArrivalNanos;
+    transferNanos = 0;
+    verdictWaitNanos = 0;
+    verdictDelayNanos = 0;
+    requestCount = 0;
+    failedConnectCount = 0;
+    dropCount = 0;
+    uploadByteCount = 0;
+    downloadByteCount = 0;
     startDelayNanos = measureWaitNanos();
   }
 

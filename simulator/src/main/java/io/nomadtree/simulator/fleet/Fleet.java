@@ -87,12 +87,12 @@ final class Fleet {
     runPhase(_ -> new Message.GoOffline(step), (_, _) -> {});
   }
 
-  void workOffline(boolean precedesStorm) throws InterruptedException {
-    runPhase(_ -> new Message.WorkOffline(precedesStorm), (_, _) -> {});
+  void prepareStorm(int stormIndex) throws InterruptedException {
+    runPhase(_ -> new Message.PrepareStorm(stormIndex), (_, _) -> {});
   }
 
-  void syncAll() throws InterruptedException {
-    runPhase(_ -> new Message.SyncAll(), (_, _) -> {});
+  void runMorning() throws InterruptedException {
+    runPhase(_ -> new Message.RunMorning(), (_, _) -> {});
   }
 
   /**
@@ -100,10 +100,10 @@ final class Fleet {
    * returns the processes' CPU seconds.
    */
   double runStorm(
-      int delayMillis, Consumer<SyncTiming> replyConsumer, Consumer<DeviceOutcome> outcomeConsumer)
+      int stormIndex, int delayMillis, Consumer<SyncTiming> replyConsumer, Consumer<DeviceOutcome> outcomeConsumer)
       throws InterruptedException {
     return runPhase(
-        _ -> new Message.StartStorm(delayMillis),
+        _ -> new Message.StartStorm(stormIndex, delayMillis),
         (_, reply) -> {
           if (reply instanceof Message.Replied(SyncTiming timing)) {
             replyConsumer.accept(timing);

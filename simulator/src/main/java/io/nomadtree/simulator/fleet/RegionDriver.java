@@ -1,5 +1,6 @@
 package io.nomadtree.simulator.fleet;
 
+import io.nomadtree.simulator.plan.StormPlan;
 import io.nomadtree.simulator.control.ControlChannel;
 import io.nomadtree.simulator.control.Message;
 import io.nomadtree.simulator.device.Auditor;
@@ -48,10 +49,10 @@ final class RegionDriver implements AutoCloseable {
     switch (phase) {
       case Message.GoOffline(int step) -> reps.goOffline(step);
       case Message.RunRound(OfficeRound round) -> office.runRound(round);
-      case Message.WorkOffline(boolean precedesStorm) -> reps.workOffline(precedesStorm);
-      case Message.SyncAll() -> reps.syncAll();
-      case Message.StartStorm(int delayMillis) ->
-          runStorm(System.nanoTime() + delayMillis * 1_000_000L);
+      case Message.RunMorning() -> reps.runMorning();
+      case Message.PrepareStorm(int stormIndex) -> reps.prepareStorm(getStorm(stormIndex));
+      case Message.StartStorm(int stormIndex, int delayMillis) ->
+          runStorm(getStorm(stormIndex), System.nanoTime() + delayMillis * 1_000_000L);
       case Message.ApplyReplies() -> reps.applyReplies(coordinator);
       case Message.Audit(List<Long> pastTimestamps) -> auditRegion(pastTimestamps);
       default -> throw new IOException("unexpected " + phase.getClass().getSimpleName());
@@ -64,11 +65,15 @@ final class RegionDriver implements AutoCloseable {
     office.close();
   }
 
-  private void runStorm(long startNanos) throws InterruptedException {
+  private StormPlan getStorm(int index) {
+    return StormPlan.listStorms(workload).get(index);
+  }
+
+  private void runStorm(StormPlan storm, long startNanos) throws InterruptedException {
     Parallel.runAll(
         List.of(
             () -> reps.runStorm(startNanos, coordinator),
-            () -> Storm.runOfficeRounds(workload, startNanos, office::runRound)));
+            () -> Storm.runOfficeRounds(storm, startNanos, office::runRound)));
   }
 
   private void auditRegion(List<Long> pastTimestamps) throws IOException, InterruptedException {

@@ -1,5 +1,6 @@
 package io.nomadtree.simulator.fleet;
 
+import io.nomadtree.simulator.plan.StormPlan;
 import io.nomadtree.client.store.DeviceStore;
 import io.nomadtree.client.sync.SyncResult;
 import io.nomadtree.core.NomadtreeException;
@@ -27,7 +28,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** One rep's device, from its last sync before the storm to its sync in it. Not thread-safe. */
+/** One rep's device, from its last sync before the storms to its syncs in them. Not thread-safe. */
 final class Rep implements AutoCloseable {
   private final Workload workload;
   private final DeviceProfile profile;
@@ -38,6 +39,7 @@ final class Rep implements AutoCloseable {
   private int rejectedOrderCount;
   private @Nullable BufferedSync deferredSync;
   private String error = "";
+  private String copyName = "";
 
   /** A store, with the device that has opened it. */
   private record Tablet(DeviceStore store, SimulatedLink link, SimulatedDevice device) {
@@ -50,6 +52,7 @@ final class Rep implements AutoCloseable {
   Rep(
       Workload workload,
       DeviceProfile profile,
+      String deviceName,
       SalesModel sales,
       DeviceFactory devices,
       DeviceStore store) {
@@ -57,36 +60,50 @@ final class Rep implements AutoCloseable {
     this.profile = profile;
     this.devices = devices;
     workSeries = new OfflineWork.Series(workload, sales, profile);
-    tablet = openTablet("", store);
+    tablet = openTablet(deviceName, store);
   }
 
   void goOffline() {
     tablet.device.sync();
+    suspendDevice();
+  }
+
+  void suspendDevice() {
     tablet.device.disconnect();
     tablet.device.suspendApp();
   }
 
-  /**
-   * Fills the outbox. Before the storm, a restored device is backed up halfway, syncs, and then
-   * continues from the backup, whose transactions already have verdicts.
-   */
-  void workOffline(boolean precedesStorm) {
-    OfflineWork.Result work = fillOutbox(precedesStorm);
-    transactions = new PackedTransactions(work.transactions());
-    rejectedOrderCount = work.rejectedOrderCount();
-    tablet.device.suspendApp();
+  /** Fills the outbox. */
+  void workOffline() {
+    keepWork(queueTransactions(1));
   }
 
-  private OfflineWork.Result fillOutbox(boolean precedesStorm) {
-    if (!precedesStorm || !profile.isRestored()) {
-      return workSeries.queueTransactions(tablet.device.getSdk(), 1);
+  /**
+   * Fills the outbox for {@code storm}. A restored device is backed up halfway, syncs, and then
+   * continues from the backup, whose transactions already have verdicts.
+   */
+  void prepareStorm(StormPlan storm) {
+    copyName = storm.qualifyName(profile.getName() + "-copy");
+    if (!profile.isRestored()) {
+      workOffline();
+      return;
     }
-    OfflineWork.Result work = workSeries.queueTransactions(tablet.device.getSdk(), 0.5);
+    OfflineWork.Result work = queueTransactions(0.5);
     DeviceStore backup = tablet.copyStore();
     goOffline();
     tablet.device.close();
-    tablet = openTablet("-restored", backup);
-    return work.append(workSeries.queueTransactions(tablet.device.getSdk(), 0.5));
+    tablet = openTablet(storm.qualifyName(profile.getName() + "-restored"), backup);
+    keepWork(work.append(queueTransactions(0.5)));
+  }
+
+  private OfflineWork.Result queueTransactions(double share) {
+    return workSeries.queueTransactions(tablet.device.getSdk(), share);
+  }
+
+  private void keepWork(OfflineWork.Result work) {
+    transactions = new PackedTransactions(work.transactions());
+    rejectedOrderCount = work.rejectedOrderCount();
+    tablet.device.suspendApp();
   }
 
   /**
@@ -117,6 +134,7 @@ final class Rep implements AutoCloseable {
     if (deferredSync != null) {
       tablet.link.restartApplyTime();
       error = finishSync(tablet, deferredSync);
+      deferredSync = null;
     }
     return new DeviceOutcome(
         profile.index(),
@@ -132,7 +150,7 @@ final class Rep implements AutoCloseable {
     tablet.device.close();
   }
 
-  private Tablet openTablet(String nameSuffix, DeviceStore store) {
+  private Tablet openTablet(String name, DeviceStore store) {
     TreeLayout layout = new TreeLayout(workload.tree());
     SimulatedLink link =
         new SimulatedLink(
@@ -141,14 +159,14 @@ final class Rep implements AutoCloseable {
             RandomStream.LINK.createRandom(workload.seed(), profile.index()));
     SimulatedDevice device =
         devices.openDevice(
-            profile.getName() + nameSuffix, layout.getRepPrincipal(profile), store, link);
+            name, layout.getRepPrincipal(profile), store, link);
     device.getSdk().subscribe(layout.getRepSubscriptions(profile));
     return new Tablet(store, link, device);
   }
 
   /** Sends the same outbox from two devices at once, and returns the errors of both. */
   private String syncWithCopy(long arrivalNanos) throws InterruptedException {
-    Tablet copy = openTablet("-copy", tablet.copyStore());
+    Tablet copy = openTablet(copyName, tablet.copyStore());
     Queue<String> errors = new ConcurrentLinkedQueue<>();
     try (SimulatedDevice _ = copy.device) {
       Parallel.runAll(

@@ -1,5 +1,6 @@
 package io.nomadtree.simulator.fleet;
 
+import io.nomadtree.simulator.plan.StormPlan;
 import io.nomadtree.client.store.DeviceStore;
 import io.nomadtree.client.store.SqliteStore;
 import io.nomadtree.simulator.control.ControlChannel;
@@ -26,6 +27,7 @@ final class RepGroup implements AutoCloseable {
   private static final int CONCURRENT_MORNING_SYNC_COUNT = 48;
 
   private final Workload workload;
+  private final int processIndex;
   private final DeviceFactory devices;
   private final Path storeDirectory;
   private final List<DeviceProfile> profiles;
@@ -34,10 +36,15 @@ final class RepGroup implements AutoCloseable {
   private final Semaphore syncPermits;
 
   /**
-   * By device index. A rep leaves once it has applied its reply in the storm, which frees its
+   * By device index. A rep leaves once it has applied its reply in its last storm, which frees its
    * replica.
    */
   private final Map<Integer, Rep> reps = new ConcurrentHashMap<>();
+
+  /** The storm that was prepared last, and its devices. */
+  private StormPlan storm;
+
+  private List<DeviceProfile> stormProfiles = List.of();
 
   RepGroup(
       Workload workload,
@@ -46,6 +53,8 @@ final class RepGroup implements AutoCloseable {
       Templates templates,
       Path storeDirectory) {
     this.workload = workload;
+    this.processIndex = processIndex;
+    storm = StormPlan.listStorms(workload).getFirst();
     this.devices = devices;
     this.storeDirectory = storeDirectory;
     profiles = new FleetPlan(workload).getProfiles(processIndex);
@@ -67,25 +76,32 @@ final class RepGroup implements AutoCloseable {
             .filter(profile -> !isNew(profile) && profile.lastSyncStep() == step)
             .toList(),
         CONCURRENT_PROVISION_COUNT,
-        profile -> addRep(profile).goOffline());
+        profile -> addRep(profile, profile.getName()).goOffline());
   }
 
-  /** Fills every outbox. Before the storm, it also creates the devices that have never synced. */
-  void workOffline(boolean precedesStorm) throws InterruptedException {
+  /** Fills every outbox, and then syncs every device, unmeasured. */
+  void runMorning() throws InterruptedException {
+    List<Rep> allReps = List.copyOf(reps.values());
+    Parallel.forEach(allReps, Runtime.getRuntime().availableProcessors(), Rep::workOffline);
+    Parallel.forEach(allReps, CONCURRENT_MORNING_SYNC_COUNT, Rep::goOffline);
+  }
+
+  /** Fills the outboxes of the devices in {@code next}, and creates those that have never synced. */
+  void prepareStorm(StormPlan next) throws InterruptedException {
+    storm = next;
+    stormProfiles = next.listProfiles(processIndex);
     Parallel.forEach(
-        List.copyOf(reps.values()),
+        stormProfiles,
         Runtime.getRuntime().availableProcessors(),
-        rep -> rep.workOffline(precedesStorm));
-    if (precedesStorm) {
-      profiles.stream().filter(RepGroup::isNew).forEach(this::addRep);
-      // Otherwise the collector would promote the outboxes during the storm.
-      System.gc();
-    }
-  }
-
-  /** Syncs every device that has worked offline, unmeasured. */
-  void syncAll() throws InterruptedException {
-    Parallel.forEach(List.copyOf(reps.values()), CONCURRENT_MORNING_SYNC_COUNT, Rep::goOffline);
+        profile -> {
+          if (isNew(profile)) {
+            addRep(profile, next.qualifyName(profile.getName()));
+          } else {
+            getRep(profile.index()).prepareStorm(next);
+          }
+        });
+    // Otherwise the collector would promote the outboxes during the storm.
+    System.gc();
   }
 
   /**
@@ -94,7 +110,7 @@ final class RepGroup implements AutoCloseable {
    */
   void runStorm(long startNanos, ControlChannel coordinator) throws InterruptedException {
     Parallel.runAll(
-        profiles.stream()
+        stormProfiles.stream()
             .<Parallel.Task>map(profile -> () -> reconnect(profile, startNanos, coordinator))
             .toList());
   }
@@ -102,9 +118,11 @@ final class RepGroup implements AutoCloseable {
   /** Applies the replies that the storm has deferred, and reports those syncs. */
   void applyReplies(ControlChannel coordinator) throws InterruptedException {
     Parallel.forEach(
-        List.copyOf(reps.keySet()),
+        stormProfiles.stream()
+            .filter(profile -> reps.get(profile.index()) instanceof Rep rep && rep.hasDeferredReply())
+            .toList(),
         Runtime.getRuntime().availableProcessors(),
-        index -> finishStorm(index, coordinator));
+        profile -> finishStorm(profile, coordinator));
   }
 
   @Override
@@ -118,31 +136,40 @@ final class RepGroup implements AutoCloseable {
     Thread.sleep(Duration.ofNanos(arrivalNanos - System.nanoTime()));
     syncPermits.acquire();
     try {
-      Rep rep = Objects.requireNonNull(reps.get(profile.index()));
+      Rep rep = getRep(profile.index());
       coordinator.send(new Message.Replied(rep.reconnect(arrivalNanos)));
       if (!rep.hasDeferredReply()) {
-        finishStorm(profile.index(), coordinator);
+        finishStorm(profile, coordinator);
       }
     } finally {
       syncPermits.release();
     }
   }
 
-  private void finishStorm(int deviceIndex, ControlChannel coordinator)
+  private void finishStorm(DeviceProfile profile, ControlChannel coordinator)
       throws IOException, InterruptedException {
-    try (Rep rep = Objects.requireNonNull(reps.remove(deviceIndex))) {
-      coordinator.send(new Message.Synced(rep.finishStorm()));
+    Rep rep = getRep(profile.index());
+    coordinator.send(new Message.Synced(rep.finishStorm()));
+    if (storm.isLast() || isNew(profile)) {
+      reps.remove(profile.index());
+      rep.close();
+    } else {
+      rep.suspendDevice();
     }
   }
 
-  private Rep addRep(DeviceProfile profile) {
+  private Rep getRep(int deviceIndex) {
+    return Objects.requireNonNull(reps.get(deviceIndex));
+  }
+
+  private Rep addRep(DeviceProfile profile, String deviceName) {
     DeviceStore store =
         switch (profile.kind()) {
           case COMPACT -> templates.createStore(profile.warehouse(), profile.lastSyncStep());
           case SQLITE -> SqliteStore.open(storeDirectory.resolve(profile.getName()));
           case FIRST_SYNC -> devices.createCompactStore();
         };
-    Rep rep = new Rep(workload, profile, sales, devices, store);
+    Rep rep = new Rep(workload, profile, deviceName, sales, devices, store);
     reps.put(profile.index(), rep);
     return rep;
   }

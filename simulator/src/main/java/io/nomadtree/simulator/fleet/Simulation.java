@@ -1,5 +1,7 @@
 package io.nomadtree.simulator.fleet;
 
+import io.nomadtree.simulator.report.UploadSummary;
+import io.nomadtree.simulator.plan.StormPlan;
 import io.nomadtree.simulator.checker.CheckResult;
 import io.nomadtree.simulator.checker.HistoryFile;
 import io.nomadtree.simulator.checker.PartitionedChecker;
@@ -74,20 +76,18 @@ public final class Simulation {
         Auditor auditor = devices.openAuditor("auditor")) {
       replayHistory(fleet, office);
       runEarlierMornings(fleet, office);
-      progress.startPhase("offlineWork", "filling " + workload.fleet().deviceCount() + " outboxes");
-      fleet.workOffline(true);
-
-      runHook("beforeStorm", options.hooks().beforeStorm());
-      options.observer().prepareDevices(devices);
-      progress.startPhase("storm", workload.storm().seconds() + " s of arrivals");
-      Storm storm = new Storm(testbed, devices, progress, options.observer());
-      StormResult result = storm.run(fleet, office);
-      options.observer().onOutcomes(result.outcomes());
-      if (options.syncLogFile() != null) {
-        SyncLog.write(options.syncLogFile(), workload, storm.getStartTime(), result.outcomes());
+      List<StormAnalysis> storms = new ArrayList<>();
+      int roundCountBeforeStorm = 0;
+      for (StormPlan plan : StormPlan.listStorms(workload)) {
+        if (plan.index() > 0) {
+          runNight(fleet, office, workload.storm().morningCount() + plan.index());
+        }
+        roundCountBeforeStorm = office.getWatermarks().size();
+        storms.add(runStorm(plan, testbed, devices, fleet, office));
       }
-      runHook("afterStorm", options.hooks().afterStorm());
-      StormAnalysis analysis = new StormAnalysis(workload, result);
+      StormAnalysis analysis = storms.getLast();
+      List<UploadSummary.FailedOrder> failedOrders =
+          storms.stream().flatMap(storm -> storm.getFailedOrders().stream()).toList();
 
       progress.startPhase("audit", "reading snapshots and the inbox");
       long lowestStock = fleet.auditRegions(office.getWatermarks(), officeCounts);
@@ -96,18 +96,17 @@ public final class Simulation {
       Report.Audit audit =
           new Report.Audit(
               lowestStock,
-              analysis.getFailedOrders().size(),
-              sharedAudit.countOrdersInInbox(analysis.getFailedOrders()),
+              failedOrders.size(),
+              sharedAudit.countOrdersInInbox(failedOrders),
               sharedAudit.hasExpectedRegions());
-      int roundCountBeforeStorm =
-          workload.backOffice().historyStepCount() + workload.storm().morningCount();
-      int firstMissedRound = workload.storm().morningCount() > 1 ? roundCountBeforeStorm - 1 : 0;
+      int endRound = roundCountBeforeStorm;
+      int firstMissedRound = workload.storm().followsEarlierSync() ? endRound - 1 : 0;
       LongToIntFunction getShardId = testbed.cluster().getShardMap()::getShardId;
       Report.Traffic traffic =
           analysis.measureTraffic(
               getShardId,
               step ->
-                  office.getRepricedShare(Math.max(step, firstMissedRound), roundCountBeforeStorm));
+                  office.getRepricedShare(Math.max(step, firstMissedRound), endRound));
 
       progress.startPhase("check", "replaying the history on the model");
       List<Path> historyFiles = new ArrayList<>(fleet.fetchHistories(workspace));
@@ -116,6 +115,7 @@ public final class Simulation {
           PartitionedChecker.checkFiles(
               historyFiles, workspace.resolve("exchange"), progress::print);
       return analysis.createReport(
+          storms.subList(0, storms.size() - 1),
           check,
           audit,
           traffic,
@@ -123,6 +123,27 @@ public final class Simulation {
           officeCounts.toMap(),
           progress.getSecondsByPhase());
     }
+  }
+
+  private StormAnalysis runStorm(
+      StormPlan plan, Testbed testbed, DeviceFactory devices, Fleet fleet, PriceOffice office)
+      throws IOException, InterruptedException {
+    progress.startPhase("offlineWork", "filling the outboxes");
+    fleet.prepareStorm(plan.index());
+
+    runHook("beforeStorm", options.hooks().beforeStorm());
+    StormObserver observer = plan.isLast() ? options.observer() : StormObserver.NONE;
+    observer.prepareDevices(devices);
+    Workload settings = plan.workload();
+    progress.startPhase(plan.qualifyName("storm"), settings.storm().seconds() + " s of arrivals");
+    Storm storm = new Storm(plan, testbed, devices, progress, observer);
+    StormResult result = storm.run(fleet, office);
+    observer.onOutcomes(result.outcomes());
+    if (options.syncLogFile() != null) {
+      SyncLog.write(options.syncLogFile(), settings, storm.getStartTime(), result.outcomes());
+    }
+    runHook("afterStorm", options.hooks().afterStorm());
+    return new StormAnalysis(settings, result);
   }
 
   private void runHook(String phase, @Nullable String command)
@@ -160,11 +181,15 @@ public final class Simulation {
   private void runEarlierMornings(Fleet fleet, PriceOffice office) throws InterruptedException {
     for (int morning = 1; morning < workload.storm().morningCount(); morning++) {
       progress.startPhase("earlierMornings", "the fleet works and syncs for morning " + morning);
-      fleet.workOffline(false);
-      fleet.syncAll();
-      String period = "overnight-" + (morning + 1);
-      runRound(fleet, office, new OfficeRound(period, workload.backOffice().overnight(), 0, 1));
+      fleet.runMorning();
+      runNight(fleet, office, morning + 1);
     }
+  }
+
+  private void runNight(Fleet fleet, PriceOffice office, int morning) throws InterruptedException {
+    progress.startPhase("history", "the back office works before morning " + morning);
+    String period = "overnight-" + morning;
+    runRound(fleet, office, new OfficeRound(period, workload.backOffice().overnight(), 0, 1));
   }
 
   private void replayHistory(Fleet fleet, PriceOffice office) throws InterruptedException {

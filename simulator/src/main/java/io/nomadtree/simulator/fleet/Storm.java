@@ -1,5 +1,6 @@
 package io.nomadtree.simulator.fleet;
 
+import io.nomadtree.simulator.plan.StormPlan;
 import io.nomadtree.server.cluster.LocalCluster;
 import io.nomadtree.simulator.device.DeviceFactory;
 import io.nomadtree.simulator.device.Parallel;
@@ -31,6 +32,7 @@ import java.util.stream.IntStream;
 final class Storm {
   private static final int START_DELAY_MILLIS = 1000;
 
+  private final StormPlan plan;
   private final Workload workload;
   private final LocalCluster cluster;
   private final Progress progress;
@@ -44,25 +46,24 @@ final class Storm {
   private long startNanos;
   private double deviceCpuSeconds;
 
-  Storm(Testbed testbed, DeviceFactory devices, Progress progress, StormObserver observer) {
+  Storm(StormPlan plan, Testbed testbed, DeviceFactory devices, Progress progress, StormObserver observer) {
     this.observer = observer;
+    this.plan = plan;
+    workload = plan.workload();
     readers = new SlowReaders(testbed, devices, drained);
-    workload = testbed.workload();
     cluster = testbed.cluster();
     this.progress = progress;
-    FleetPlan plan = new FleetPlan(workload);
-    arrivalMicros =
-        IntStream.range(0, plan.getDeviceCount())
-            .mapToLong(index -> plan.getProfile(index).arrivalMicros())
-            .toArray();
+    arrivalMicros = plan.listArrivalMicros();
   }
 
   /** Returns when every sync and round has ended, and every failed node answers again. */
   StormResult run(Fleet fleet, PriceOffice office) throws IOException, InterruptedException {
     List<Parallel.Task> tasks = new ArrayList<>();
     tasks.add(() -> runFleet(fleet));
-    tasks.add(() -> runOfficeRounds(workload, startNanos, office::runRound));
-    tasks.add(() -> readers.runReaders(startNanos));
+    tasks.add(() -> runOfficeRounds(plan, startNanos, office::runRound));
+    if (plan.isLast()) {
+      tasks.add(() -> readers.runReaders(startNanos));
+    }
     tasks.add(() -> observer.runBesideStorm(startNanos));
     tasks.add(this::showProgress);
     workload.storm().faults().forEach(fault -> tasks.add(() -> injectFault(fault)));
@@ -96,7 +97,7 @@ final class Storm {
   }
 
   private void runFleet(Fleet fleet) throws InterruptedException {
-    deviceCpuSeconds = fleet.runStorm(START_DELAY_MILLIS, this::countReply, outcomes::add);
+    deviceCpuSeconds = fleet.runStorm(plan.index(), START_DELAY_MILLIS, this::countReply, outcomes::add);
     drained.countDown();
   }
 
@@ -107,9 +108,9 @@ final class Storm {
 
   /** Runs each round of the storm when it is due. {@code startNanos} is from System.nanoTime. */
   static void runOfficeRounds(
-      Workload workload, long startNanos, Parallel.Action<OfficeRound> action) throws Exception {
-    for (OfficeRound round : OfficeRound.listStormRounds(workload)) {
-      sleepUntil(startNanos, workload.storm().seconds() * round.computeStartShare());
+      StormPlan plan, long startNanos, Parallel.Action<OfficeRound> action) throws Exception {
+    for (OfficeRound round : OfficeRound.listStormRounds(plan)) {
+      sleepUntil(startNanos, plan.workload().storm().seconds() * round.computeStartShare());
       action.accept(round);
     }
   }

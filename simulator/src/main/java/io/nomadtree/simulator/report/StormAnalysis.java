@@ -45,6 +45,7 @@ public final class StormAnalysis {
 
   /** Combines the storm's figures with those of the other phases. */
   public Report createReport(
+      List<StormAnalysis> earlierStorms,
       CheckResult check,
       Report.Audit audit,
       Report.Traffic traffic,
@@ -54,7 +55,7 @@ public final class StormAnalysis {
     Report.Cohort fleet = measureCohort(_ -> true);
     Tally transactions = fleet.orders().add(fleet.otherTransactions());
     return new Report(
-        listFailures(check, audit, transactions),
+        listFailures(earlierStorms, check, audit),
         check.violationCount(),
         transactions.committedCount(),
         transactions.refusedCount(),
@@ -83,13 +84,36 @@ public final class StormAnalysis {
         Backlog.measure(syncs.stream().map(Sync::getWait).toList(), workload.storm().seconds()));
   }
 
-  private List<String> listFailures(CheckResult check, Report.Audit audit, Tally transactions) {
+  private List<String> listFailures(List<StormAnalysis> earlierStorms, CheckResult check, Report.Audit audit) {
     List<String> failures = new ArrayList<>();
     if (!check.isPassed()) {
       failures.add(
           "%d violations and %d transactions without a verdict"
               .formatted(check.violationCount(), check.undecidedCount()));
     }
+    for (int i = 0; i < earlierStorms.size(); i++) {
+      for (String failure : earlierStorms.get(i).listStormFailures()) {
+        failures.add("in earlier storm " + (i + 1) + ", " + failure);
+      }
+    }
+    failures.addAll(listStormFailures());
+    if (!audit.hasExpectedRegions()) {
+      failures.add("the tree has other warehouses or territories than were loaded");
+    }
+    if (audit.lowestStock() < 0) {
+      failures.add("stock fell to " + audit.lowestStock());
+    }
+    long missingCount = audit.failedOrderCount() - audit.failedOrdersInInboxCount();
+    if (missingCount > 0) {
+      failures.add(missingCount + " failed orders are not in the inbox with their payload");
+    }
+    return failures;
+  }
+
+  private List<String> listStormFailures() {
+    Report.Cohort fleet = measureCohort(_ -> true);
+    Tally transactions = fleet.orders().add(fleet.otherTransactions());
+    List<String> failures = new ArrayList<>();
     List<Sync> incomplete = syncs.stream().filter(sync -> !sync.isComplete()).toList();
     if (!incomplete.isEmpty()) {
       Sync example = incomplete.getFirst();
@@ -111,16 +135,6 @@ public final class StormAnalysis {
           "the feed had %d events, %d of them out of order; expected at least %d in order"
               .formatted(storm.feed().eventCount(), storm.feed().misorderedCount(), minEventCount));
     }
-    if (!audit.hasExpectedRegions()) {
-      failures.add("the tree has other warehouses or territories than were loaded");
-    }
-    if (audit.lowestStock() < 0) {
-      failures.add("stock fell to " + audit.lowestStock());
-    }
-    long missingCount = audit.failedOrderCount() - audit.failedOrdersInInboxCount();
-    if (missingCount > 0) {
-      failures.add(missingCount + " failed orders are not in the inbox with their payload");
-    }
     return failures;
   }
 
@@ -134,7 +148,7 @@ public final class StormAnalysis {
         "offline72Hours",
         sync ->
             !sync.isFirst()
-                && workload.storm().morningCount() == 1
+                && !workload.storm().followsEarlierSync()
                 && sync.profile().offlineHours() >= LONG_OFFLINE_HOURS);
     filters.put("firstSync", Sync::isFirst);
     filters.put(

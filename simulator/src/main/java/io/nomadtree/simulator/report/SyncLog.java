@@ -15,7 +15,7 @@ import java.util.stream.Stream;
 /** Writes each sync of a storm as a CSV row, for comparison with events outside the simulator. */
 public final class SyncLog {
   private static final String HEADER =
-      "device,kind,keyAccountCount,arrivalUnixMillis,startDelayMicros,waitMicros,verdictWaitMicros,requestCount,isComplete";
+      "device,kind,keyAccountCount,arrivalUnixMillis,startDelayMicros,waitMicros,verdictWaitMicros,requestCount,isComplete,uploadBytes,downloadBytes";
 
   private SyncLog() {}
 
@@ -37,7 +37,8 @@ public final class SyncLog {
                   timing.waitMicros(),
                   timing.verdictWaitMicros(),
                   timing.requestCount(),
-                  outcome.error().isEmpty())
+                  outcome.error().isEmpty(),
+ timing.uploadByteCount(), timing.downloadByteCount())
               .map(String::valueOf)
               .collect(Collectors.joining(",")));
     }

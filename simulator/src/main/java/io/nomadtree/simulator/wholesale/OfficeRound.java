@@ -1,5 +1,6 @@
 package io.nomadtree.simulator.wholesale;
 
+import io.nomadtree.simulator.plan.StormPlan;
 import io.nomadtree.simulator.plan.Distribution;
 import io.nomadtree.simulator.plan.RandomStream;
 import io.nomadtree.simulator.workload.BackOfficeSettings.Activity;
@@ -30,14 +31,15 @@ public record OfficeRound(String period, Activity activity, int index, int count
   }
 
   /** Returns the rounds of the storm, each of which is due at its {@link #computeStartShare}. */
-  public static List<OfficeRound> listStormRounds(Workload workload) {
+  public static List<OfficeRound> listStormRounds(StormPlan storm) {
+    Workload workload = storm.workload();
     int count =
         Math.max(MIN_STORM_ROUND_COUNT, workload.storm().seconds() / SECONDS_PER_STORM_ROUND);
     List<OfficeRound> rounds = new ArrayList<>();
     for (int index = 0; index < count; index++) {
-      rounds.add(new OfficeRound("storm", workload.backOffice().storm(), index, count));
+      rounds.add(new OfficeRound(storm.qualifyName("storm"), workload.backOffice().storm(), index, count));
     }
-    if (!workload.backOffice().midStorm().equals(Activity.NONE)) {
+    if (storm.isLast() && !workload.backOffice().midStorm().equals(Activity.NONE)) {
       rounds.add(count / 2, new OfficeRound("midStorm", workload.backOffice().midStorm(), 0, 1));
     }
     return rounds;

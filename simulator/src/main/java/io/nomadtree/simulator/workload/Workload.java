@@ -34,13 +34,13 @@ public record Workload(
           "arrivalSeconds in tree.keyAccounts",
           keyAccount.arrivalSeconds(),
           "storm.seconds",
-          storm.seconds());
+          storm.getShortestSeconds());
     }
     checkAtMost(
         "fleet.firstSyncArrivalSeconds",
         fleet.firstSyncArrivalSeconds(),
         "storm.seconds",
-        storm.seconds());
+        storm.getShortestSeconds());
     for (FleetSettings.OfflineDuration duration : fleet.offline()) {
       checkAtMost(
           "hours in fleet.offline",
@@ -49,6 +49,10 @@ public record Workload(
           backOffice.historyHours());
     }
     storm.checkFaultTargets(cluster.nodeCount(), cluster.shardCount());
+  }
+
+  public Workload withStorm(StormSettings settings) {
+    return new Workload(seed, cluster, tree, fleet, work, backOffice, settings);
   }
 
   /** Returns the seed of all IDs. Runs under different roots can share a cluster. */

@@ -138,6 +138,7 @@ class StormAnalysisTest {
                 outcomes, faults, new Report.Readers(0, 0, 0, 0), Report.Feed.NONE, 0, 0));
     Report.Traffic traffic = analysis.measureTraffic(key -> (int) (key % 3), _ -> 0);
     return analysis.createReport(
+        List.of(),
         check,
         audit,
         traffic,
