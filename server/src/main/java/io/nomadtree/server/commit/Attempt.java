@@ -1,5 +1,6 @@
 package io.nomadtree.server.commit;
 
+import io.nomadtree.server.runtime.StageEvent;
 import com.google.protobuf.ByteString;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.NomadtreeException;
@@ -252,6 +253,8 @@ final class Attempt {
   /** Completes once all shards have answered. */
   private CompletableFuture<?> sendRound(
       Map<Integer, PrepareRequest> requests, ReadRequests needs, boolean isOrdered) {
+    String subject = upload.context().request().getSubject();
+    StageEvent round = StageEvent.start("prepare", subject);
     List<CompletableFuture<Answer>> answers = new ArrayList<>();
     requests.forEach(
         (shardId, request) ->
@@ -265,22 +268,24 @@ final class Attempt {
         ancestorLoader.loadRecent(needs.recentAncestors);
     CompletableFuture<List<Answer>> allAnswers = Futures.collect(answers);
     Futures.onComplete(
-        allAnswers
+        round.finishWith(allAnswers
             .thenCombine(ancestors, (received, _) -> received)
             .thenCombine(recentAncestors, (received, _) -> received)
-            .thenCombine(upload.context().sources().loadMissing(), (received, _) -> received),
+            .thenCombine(upload.context().sources().loadMissing(), (received, _) -> received)),
         leadership.getExecutor(),
         received -> {
           received.forEach(answer -> leadership.observe(answer.response.getProposal()));
           long[] timestamps = issueTimestamps();
           Futures.runAsync(
               () -> {
+                StageEvent evaluation = StageEvent.start("evaluate", subject);
                 ancestors.join().forEach(facts.ancestors::putAll);
                 recentAncestors.join().forEach(facts.recentAncestors::putIfAbsent);
                 received.forEach(answer -> countFactBytes(answer, needs));
                 reserveMemory(/* effectBytes= */ 0);
                 received.forEach(this::addAnswer);
                 evaluate(timestamps);
+                evaluation.finish();
               },
               leadership.getEnvironment().getCommitPool(),
               result);

@@ -1,5 +1,6 @@
 package io.nomadtree.server.commit;
 
+import io.nomadtree.server.runtime.StageEvent;
 import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.server.proto.AttemptKey;
@@ -123,7 +124,7 @@ public final class Coordinator {
     }
     uploadCountsBySender.merge(sender, 1, Integer::sum);
     var _ =
-        result.whenComplete(
+        StageEvent.start("upload", request.getSubject()).finishWith(result).whenComplete(
             (_, _) ->
                 uploadCountsBySender.computeIfPresent(
                     sender, (_, count) -> count == 1 ? null : count - 1));
@@ -413,15 +414,16 @@ public final class Coordinator {
   private void commit(
       Upload upload, Attempt.Proposal proposal, CompletableFuture<UploadResponse> result) {
     Decision decision = proposal.entry().getDecision();
+    String subject = upload.context().request().getSubject();
     CompletableFuture<Void> logged =
-        leadership.append(
-            proposal.entry().toBuilder().addAllForgottenDecisions(finisher.takeFinished()));
+        StageEvent.start("decide", subject).finishWith(leadership.append(
+            proposal.entry().toBuilder().addAllForgottenDecisions(finisher.takeFinished())));
     Map<Integer, CompletableFuture<?>> earlyCalls =
         finisher.offerFinishes(decision, logged, proposal.witnessNodeIdsByShard());
     leadership.whenDone(
         logged,
         () -> {
-          CompletableFuture<Void> applied = finisher.finish(decision, earlyCalls);
+          CompletableFuture<Void> applied = StageEvent.start("finish", subject).finishWith(finisher.finish(decision, earlyCalls));
           runningAttempts.remove(decision.getAttempt());
           participant.releaseLocal(decision.getAttempt());
           UploadResponse response = createResponse(upload, proposal);

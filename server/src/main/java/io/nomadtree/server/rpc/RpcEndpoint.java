@@ -1,5 +1,6 @@
 package io.nomadtree.server.rpc;
 
+import io.nomadtree.server.runtime.StageEvent;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import io.nomadtree.core.NomadtreeException;
@@ -187,8 +188,8 @@ final class RpcEndpoint {
       return;
     }
     Futures.onComplete(
-        replica
-            .handle(message.getRequest())
+        StageEvent.start("serve", message.getRequest().getKindCase(), message.getShardId())
+            .finishWith(replica.handle(message.getRequest()))
             .thenApply(RpcEndpoint::checkSize)
             .whenComplete((_, _) -> runningCalls.remove(key)),
         Runnable::run,

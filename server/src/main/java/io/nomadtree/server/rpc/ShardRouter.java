@@ -1,5 +1,6 @@
 package io.nomadtree.server.rpc;
 
+import io.nomadtree.server.runtime.StageEvent;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.server.proto.RpcMessage;
 import io.nomadtree.server.proto.ShardRequest;
@@ -207,7 +208,8 @@ public final class ShardRouter {
   private CompletableFuture<ShardResponse> sendRequest(
       int shardId, ShardRequest request, int remainingCount) {
     RpcMessage.Builder message = createMessage(shardId, request);
-    return handleReply(message, calls.startCall(message), remainingCount);
+    StageEvent call = StageEvent.start("call", request.getKindCase(), shardId);
+    return handleReply(message, call.finishWith(calls.startCall(message)), remainingCount);
   }
 
   private static RpcMessage.Builder createMessage(int shardId, ShardRequest request) {

@@ -1,5 +1,6 @@
 package io.nomadtree.server.shard;
 
+import io.nomadtree.server.runtime.StageEvent;
 import com.google.protobuf.ByteString;
 import io.nomadtree.core.Timestamps;
 import io.nomadtree.server.proto.AttemptKey;
@@ -171,7 +172,7 @@ public final class Leadership implements Scheduler {
   }
 
   public CompletableFuture<Void> append(ByteString serializedEntry) {
-    CompletableFuture<Void> applied = log.append(term, serializedEntry);
+    CompletableFuture<Void> applied = StageEvent.start("replicate", shardId).finishWith(log.append(term, serializedEntry));
     if (!isSamplingLatency) {
       isSamplingLatency = true;
       long startMillis = environment.getMonotonicMillis();

@@ -1,5 +1,6 @@
 package io.nomadtree.server.shard;
 
+import io.nomadtree.server.runtime.StageEvent;
 import io.nomadtree.server.proto.AttemptKey;
 import io.nomadtree.server.proto.Finish;
 import io.nomadtree.server.proto.PrepareRequest;
@@ -128,7 +129,7 @@ public final class Participant {
     KeyRange parentRange = needsParents ? leadership.getRange() : null;
     CompletableFuture<FactReader.Result> facts =
         CompletableFuture.supplyAsync(
-            () -> FactReader.read(leadership.getState(), request.getQuery(), parentRange),
+            () -> StageEvent.measure("readFacts", leadership.getShardId(), () -> FactReader.read(leadership.getState(), request.getQuery(), parentRange)),
             leadership.getEnvironment().getCommitPool());
     Futures.onComplete(
         CompletableFuture.allOf(facts, logged, leased),

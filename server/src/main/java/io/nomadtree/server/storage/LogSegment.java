@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.nomadtree.server.runtime.StageEvent;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -107,7 +108,9 @@ final class LogSegment {
       offset +=
           channel.write(slice(record.getContent(), offset), endPosition - startPosition + offset);
     }
+    StageEvent fsync = StageEvent.start("fsync", 0);
     channel.force(false);
+    fsync.finish();
     advancePast(record);
   }
 

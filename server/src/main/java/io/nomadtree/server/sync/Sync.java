@@ -1,5 +1,6 @@
 package io.nomadtree.server.sync;
 
+import io.nomadtree.server.runtime.StageEvent;
 import com.google.protobuf.ByteString;
 import io.nomadtree.core.Limits;
 import io.nomadtree.core.NomadtreeException;
@@ -119,7 +120,9 @@ final class Sync {
         resources.archiveGate.holdsSyncs()
             ? new GatedSink(keepAlive, resources.archiveGate)
             : keepAlive;
-    CompletableFuture<Void> done = new Sync(resources, principal, input, output).runSteps();
+    CompletableFuture<Void> done =
+        StageEvent.start("sync", principal.subject())
+            .finishWith(new Sync(resources, principal, input, output).runSteps());
     keepAlive.start();
     return done.whenComplete((_, _) -> keepAlive.close());
   }
@@ -157,7 +160,7 @@ final class Sync {
               return Futures.repeat(Runnable::run, this::uploadNextChunk)
                   .exceptionallyCompose(error -> skipHomeShard(Futures.toError(error)));
             })
-        .thenCompose(_ -> runDownload());
+        .thenCompose(_ -> StageEvent.start("download", principal.subject()).finishWith(runDownload()));
   }
 
   private CompletableFuture<Void> prepareDownload(NamedValues values, ByteString signedCursor) {
