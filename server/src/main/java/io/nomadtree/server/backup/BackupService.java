@@ -44,6 +44,7 @@ public final class BackupService {
   private final ShardState state;
   private final ReadGate gate;
   private final Restorer restorer;
+  private final ArchivedPages archivedPages;
   private final @Nullable ObjectStore archive;
   private CompletableFuture<Void> lastRecord = CompletableFuture.completedFuture(null);
 
@@ -61,6 +62,7 @@ public final class BackupService {
     this.gate = gate;
     state = leadership.getState();
     restorer = new Restorer(leadership, isRestoreTarget);
+    archivedPages = new ArchivedPages(leadership, restorer, archive);
   }
 
   /** Sends an administrator's request to its shard. Thread-safe. */
@@ -215,6 +217,8 @@ public final class BackupService {
                   ? restorer.restorePage(request.getRestorePage(), range)
                   : restorer.replayPage(
                       request.getRestorePage(), request.getLogPageNumber(), range));
+      case CHECK_ARCHIVED_PAGE -> archivedPages.checkPage(request.getCheckArchivedPage());
+      case RESTORE_ARCHIVED_PAGE -> archivedPages.restorePage(request.getRestoreArchivedPage(), range);
       case FINISH_RESTORE ->
           acknowledge(
               restorer.finishRestore(

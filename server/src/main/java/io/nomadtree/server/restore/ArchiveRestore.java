@@ -28,11 +28,12 @@ import java.util.random.RandomGenerator;
  * BackupLoader#finishRestore}. A restore that was interrupted can run again. For one use.
  */
 public final class ArchiveRestore {
-  /** The size of a page of the log, before compression. */
+  /** The size of one shard's part of a page of the log, before compression. */
   public static final int DEFAULT_PAGE_BYTES = 2 << 20;
 
   private final ArchiveReader reader;
   private final BackupLoader loader;
+  private final BasePages pages;
   private final boolean isTest;
   private int epoch;
 
@@ -41,12 +42,13 @@ public final class ArchiveRestore {
     this.reader = reader;
     this.loader = loader;
     this.isTest = isTest;
+    pages = new BasePages(reader, loader.getClient());
   }
 
   /** Checks all that a restore to {@code target} needs. It needs no cluster, and writes nothing. */
   public static RestorePlan verifyArchive(ArchiveReader reader, Cut.Target target) {
     RestorePlanner planner = new RestorePlanner(reader);
-    return planner.createPlan(planner.selectCut(target));
+    return planner.createPlan(planner.selectCut(target), new BasePages(reader, null));
   }
 
   /**
@@ -66,7 +68,7 @@ public final class ArchiveRestore {
       sealArchive(planner.getNewestEpoch(), epoch);
       planner = new RestorePlanner(reader);
     }
-    return planner.createPlan(selectCut(planner, target, begun));
+    return planner.createPlan(selectCut(planner, target, begun), pages);
   }
 
   /** Loads the base and the log. The cluster serves nothing yet. */
@@ -97,17 +99,7 @@ public final class ArchiveRestore {
                     .setIsLatestCut(plan.isLatest() && !isTest))
             .setRestoredBase(plan.base().getTimestamp())
             .build());
-    String directory = BaseBackups.getDirectory(plan.base().getStart());
-    reader
-        .awaiter()
-        .awaitEach(
-            plan.base().getPageIdsList(),
-            reader.parallelism(),
-            id ->
-                ObjectStores.getRequiredObject(
-                        reader.store(), BaseBackups.getPageName(directory, id))
-                    .thenCompose(loader::sendPage),
-            (_, _) -> {});
+    pages.loadPages(plan.base(), loader);
     LogReplayer replayer =
         new LogReplayer(loader, reader.awaiter(), plan.base().getTimestamp(), maxPageBytes);
     for (RestorePlan.EpochLog log : plan.logs()) {

@@ -1,5 +1,8 @@
 package io.nomadtree.server.restore;
 
+import java.util.concurrent.Future;
+import java.util.Iterator;
+import java.util.ArrayList;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
@@ -43,6 +46,23 @@ public interface Awaiter {
         running.add(request.apply(items.get(i + running.size())));
       }
       consumer.accept(items.get(i), await(running.remove()));
+    }
+  }
+
+  /**
+   * Runs {@code request} for up to {@code parallelism} items at a time. Unlike in {@link #awaitEach},
+   * a slow request delays no other.
+   */
+  default <T> void awaitAll(List<T> items, int parallelism, Function<T, CompletableFuture<?>> request) {
+    Iterator<T> remaining = items.iterator();
+    List<CompletableFuture<?>> running = new ArrayList<>();
+    while (remaining.hasNext() || !running.isEmpty()) {
+      if (remaining.hasNext() && running.size() < parallelism) {
+        running.add(request.apply(remaining.next()));
+      } else {
+        await(CompletableFuture.anyOf(running.toArray(CompletableFuture<?>[]::new)));
+        running.removeIf(result -> result.state() == Future.State.SUCCESS);
+      }
     }
   }
 }

@@ -115,6 +115,16 @@ public final class BackupLoader {
         part -> part.size() == records.size() ? compressedPage : BackupFormat.encodePage(part));
   }
 
+  /**
+   * Has the shards of {@code range} read a page from their own archive. Yields whether all of them
+   * have it.
+   */
+  CompletableFuture<Boolean> loadArchivedPage(String name, KeyRange range) {
+    return client
+        .callAllShards(range, BackupRequest.newBuilder().setEpoch(epoch).setRestoreArchivedPage(name))
+        .thenApply(replies -> replies.stream().noneMatch(reply -> reply.response().getLacksPage()));
+  }
+
   /** Numbers the following pages of the log from {@code count + 1} on. */
   void setLogPageCount(long count) {
     logPageCount = count;
@@ -208,7 +218,8 @@ public final class BackupLoader {
     return Futures.collect(replies);
   }
 
-  private Iterable<KeyRange> listRanges(BackupRecord record) {
+  /** Returns the shards that store {@code record}. */
+  Iterable<KeyRange> listRanges(BackupRecord record) {
     return record.hasPlacementKey()
         ? List.of(
             Objects.requireNonNull(rangesByFirstKey.floorEntry(record.getPlacementKey()))

@@ -1,5 +1,8 @@
 package io.nomadtree.server.restore;
 
+import io.nomadtree.server.rpc.KeyRange;
+import java.util.HashMap;
+import java.util.Map;
 import com.google.protobuf.ByteString;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.protocol.Resolution;
@@ -32,11 +35,15 @@ import java.util.concurrent.CompletableFuture;
  * apply the previous one. For one use.
  */
 final class LogReplayer {
+  /** A page has at most this many times {@code maxPageBytes}, which limits each shard's part. */
+  private static final int MAX_PART_COUNT = 32;
+
   private final BackupLoader loader;
   private final Awaiter awaiter;
   private final long baseTimestamp;
   private final int maxPageBytes;
   private final List<BackupRecord> page = new ArrayList<>();
+  private final Map<KeyRange, Long> partBytesByRange = new HashMap<>();
   private long pageBytes;
   private CompletableFuture<?> lastPage = CompletableFuture.completedFuture(null);
 
@@ -165,17 +172,24 @@ final class LogReplayer {
 
   private void addRecord(BackupRecord.Builder builder) {
     BackupRecord record = builder.build();
-    if (pageBytes + record.getSerializedSize() > maxPageBytes) {
+    long byteCount = record.getSerializedSize();
+    boolean isFull = pageBytes + byteCount > (long) MAX_PART_COUNT * maxPageBytes;
+    for (KeyRange range : loader.listRanges(record)) {
+      isFull |= partBytesByRange.getOrDefault(range, 0L) + byteCount > maxPageBytes;
+    }
+    if (isFull) {
       sendPage();
     }
     page.add(record);
-    pageBytes += record.getSerializedSize();
+    pageBytes += byteCount;
+    loader.listRanges(record).forEach(range -> partBytesByRange.merge(range, byteCount, Long::sum));
   }
 
   private void sendPage() {
     awaiter.await(lastPage);
     lastPage = loader.sendLogPage(page);
     page.clear();
+    partBytesByRange.clear();
     pageBytes = 0;
   }
 }

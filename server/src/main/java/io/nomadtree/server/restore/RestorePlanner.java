@@ -96,12 +96,12 @@ final class RestorePlanner {
     }
   }
 
-  RestorePlan createPlan(Cut cut) {
+  RestorePlan createPlan(Cut cut, BasePages pages) {
     checkCovered(cut);
     DamagedObjectException baseDamage = null;
     for (Candidate candidate : listCandidates(cut)) {
       try {
-        verifyBase(candidate.base);
+        pages.verifyPages(candidate.base);
       } catch (DamagedObjectException e) {
         reader.warn("Skipping a base backup: " + e.getMessage() + ".");
         baseDamage = e;
@@ -162,19 +162,6 @@ final class RestorePlanner {
       next = completeAfter == 0 && epoch.hasWholeLog() ? findParentCut(epoch) : Optional.empty();
     }
     return candidates;
-  }
-
-  private void verifyBase(BaseBackup base) {
-    String directory = BaseBackups.getDirectory(base.getStart());
-    reader
-        .awaiter()
-        .awaitEach(
-            base.getPageIdsList(),
-            reader.parallelism(),
-            id ->
-                ObjectStores.getRequiredObject(
-                    reader.store(), BaseBackups.getPageName(directory, id)),
-            (_, _) -> {});
   }
 
   private RestorePlan.EpochLog scanLog(Ancestor ancestor, ArchiveManifest start) {

@@ -69,6 +69,13 @@ final class ArchiveOperator {
     return warnings;
   }
 
+  /** Returns how many pages of a base have passed through the command. */
+  long countRelayedPages() {
+    return sentPages.stream()
+        .filter(request -> request.hasRestorePage() && request.getLogPageNumber() == 0)
+        .count();
+  }
+
   /** The next restore throws an {@link InterruptedRestoreException} after this many requests. */
   void interruptAfter(int requestCount) {
     remainingRequestCount = requestCount;
@@ -126,7 +133,7 @@ final class ArchiveOperator {
 
   private CompletableFuture<BackupResponse> sendRequest(BackupRequest request) {
     CompletableFuture<BackupResponse> result = new CompletableFuture<>();
-    if (request.hasRestorePage()) {
+    if (request.hasRestorePage() || request.hasRestoreArchivedPage()) {
       sentPages.add(request);
     }
     if (remainingRequestCount-- <= 0) {

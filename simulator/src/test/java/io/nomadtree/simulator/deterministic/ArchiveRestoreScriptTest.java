@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.nomadtree.server.simulation.MemoryObjectStore;
+import io.nomadtree.server.restore.BackupLoader;
 import com.google.protobuf.ByteString;
 import io.nomadtree.client.store.MemoryStore;
 import io.nomadtree.core.NodeId;
@@ -56,6 +58,37 @@ final class ArchiveRestoreScriptTest extends ArchiveRestoreTestBase {
 
     assertThat(origin.getTimestamp()).isGreaterThanOrEqualTo(last.getTimestamp());
     assertThat(origin.getIsLatestCut()).isTrue();
+  }
+
+  @Test
+  void letsTheNodesReadTheBaseFromTheirOwnArchive() {
+    configureBases(Duration.ofSeconds(30), ArchiveSettings.DEFAULT_RETENTION);
+    awaitBaseThrough(commit(rep).getTimestamp());
+    Target target = createTarget();
+
+    assertRestores(target, Cut.Target.LATEST);
+
+    assertThat(target.operator.countRelayedPages()).isZero();
+  }
+
+  @Test
+  void relaysThePagesThatTheNodesLoseAfterTheirCheck() {
+    configureBases(Duration.ofSeconds(30), ArchiveSettings.DEFAULT_RETENTION);
+    awaitBaseThrough(commit(rep).getTimestamp());
+    Target target = createTarget();
+    MemoryObjectStore copy = new MemoryObjectStore(target.simulation);
+    copy.getObjects().putAll(target.store.getObjects());
+    ArchiveOperator operator = new ArchiveOperator(target.simulation, target.cluster, copy);
+    BackupLoader loader = operator.createLoader();
+    ArchiveRestore restore = new ArchiveRestore(operator.getReader(), loader, /* isTest= */ true);
+    RestorePlan plan = restore.planRestore(Cut.Target.LATEST, target.simulation.getRandom());
+
+    target.store.getObjects().clear();
+    restore.loadCut(plan, ArchiveRestore.DEFAULT_PAGE_BYTES);
+    loader.finishRestore(plan.base().getHorizon(), plan.lostCeiling());
+
+    assertThat(operator.countRelayedPages()).isGreaterThanOrEqualTo(plan.base().getPageIdsCount());
+    assertThat(target.listVerdicts()).isEqualTo(source.listVerdicts(plan.cut().timestamp()));
   }
 
   @Test
