@@ -1,5 +1,6 @@
 package io.nomadtree.importer;
 
+import java.util.Objects;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import io.nomadtree.client.ServerClient;
@@ -23,7 +24,10 @@ import org.jspecify.annotations.Nullable;
  * spread over the shards: such a listing takes a call for each child. Thread-safe.
  */
 final class PathResolver {
-  private static final int MAX_CACHE_ENTRY_COUNT = 50_000;
+  /** About a sixteenth of the heap. */
+  private static final long MAX_CACHE_ENTRY_COUNT =
+      Math.max(50_000, Runtime.getRuntime().maxMemory() / 8192);
+
   private static final int FIRST_PAGE_NODE_COUNT = 64;
   private static final int MAX_PREFETCHED_NODE_COUNT = 512;
 
@@ -52,15 +56,10 @@ final class PathResolver {
     try {
       for (int i = 0; i < names.size() && node != null; i++) {
         if (names.size() - i > 1 && childrenByParent.getIfPresent(node) == null) {
-          prefetchSubtree(node, names.size() - i);
+          // One more level tells findDescendant which children the node at names has.
+          prefetchSubtree(node, names.size() - i + 1);
         }
-        Optional<Map<String, NodeId>> children = childrenByParent.get(node);
-        node =
-            children.isPresent()
-                ? children
-                    .get()
-                    .get(NodeNames.selectSpelling(names.get(i), children.get()::containsKey))
-                : unlistedNodesByPath.get(names.subList(0, i + 1)).orElse(null);
+        node = findChild(childrenByParent.get(node), names.subList(0, i + 1));
       }
     } catch (NomadtreeException e) {
       throw createFailure(names, e);
@@ -69,24 +68,31 @@ final class PathResolver {
   }
 
   /**
-   * Returns the node at {@code names} below the existing path {@code start}, or null. It lists no
-   * children.
+   * Returns the node at {@code names} below the existing path {@code start}, or null. It uses the
+   * listings that are cached, and requests no other.
    */
   @Nullable NodeId findDescendant(List<String> start, List<String> names) {
     List<String> path = new ArrayList<>(start);
-    NodeId node = null;
-    for (String name : names) {
-      path.add(name);
-      try {
-        node = unlistedNodesByPath.get(List.copyOf(path)).orElse(null);
-      } catch (NomadtreeException e) {
-        throw createFailure(path, e);
+    path.addAll(names);
+    NodeId node = NodeId.ROOT;
+    try {
+      for (int i = 0; i < path.size() && node != null; i++) {
+        node =
+            findChild(
+                Objects.requireNonNullElse(childrenByParent.getIfPresent(node), Optional.empty()),
+                path.subList(0, i + 1));
       }
-      if (node == null) {
-        break;
-      }
+    } catch (NomadtreeException e) {
+      throw createFailure(path, e);
     }
     return node;
+  }
+
+  /** {@code siblings} is the listing of the parent of {@code path}, if there is one. */
+  private @Nullable NodeId findChild(Optional<Map<String, NodeId>> siblings, List<String> path) {
+    return siblings.isPresent()
+        ? siblings.get().get(NodeNames.selectSpelling(path.getLast(), siblings.get()::containsKey))
+        : unlistedNodesByPath.get(List.copyOf(path)).orElse(null);
   }
 
   /** A {@code NomadtreeException} would count as a bad row. */
@@ -102,11 +108,21 @@ final class PathResolver {
     if (!page.getNextPageToken().isEmpty()) {
       return;
     }
+    Map<NodeId, List<Node>> nodesByParent =
+        page.getNodesList().stream()
+            .skip(1)
+            .collect(Collectors.groupingBy(node -> NodeId.of(node.getParent())));
     // The deepest level has no children in the page, so its nodes get no listing.
-    page.getNodesList().stream()
-        .skip(1)
-        .collect(Collectors.groupingBy(node -> NodeId.of(node.getParent())))
-        .forEach((parent, children) -> childrenByParent.put(parent, indexByName(children)));
+    List<NodeId> parents = page.getNodesCount() == 0 ? List.of() : List.of(top);
+    for (int level = 0; level < depth; level++) {
+      List<NodeId> nextParents = new ArrayList<>();
+      for (NodeId parent : parents) {
+        List<Node> children = nodesByParent.getOrDefault(parent, List.of());
+        childrenByParent.put(parent, indexByName(children));
+        children.forEach(child -> nextParents.add(NodeId.of(child.getId())));
+      }
+      parents = nextParents;
+    }
   }
 
   private ReadRequest.Builder createRead(NodeId top, int depth) {

@@ -34,6 +34,9 @@ final class TotalRowDetector {
 
   private static final int MAX_REPORTED_ROW_COUNT = 20;
 
+  /** A longer text is no label. Searching notes for {@link #TOTAL_WORD} took 23% of an import. */
+  private static final int MAX_LABEL_LENGTH = 100;
+
   private static final Pattern WORD_SEPARATOR = Pattern.compile("\\P{L}+");
 
   /** Names of products have these words too, so they count only in a row with sums. */
@@ -169,7 +172,9 @@ final class TotalRowDetector {
   }
 
   private boolean hasTotalWord(Map<String, Value> row) {
-    return row.values().stream().anyMatch(cell -> TOTAL_WORD.matcher(cell.getText()).find());
+    return row.values().stream()
+        .map(Value::getText)
+        .anyMatch(text -> text.length() <= MAX_LABEL_LENGTH && TOTAL_WORD.matcher(text).find());
   }
 
   /** Returns the only text cell, which can be empty, or null if there are several. */

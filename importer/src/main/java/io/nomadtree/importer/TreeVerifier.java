@@ -24,12 +24,19 @@ import org.jspecify.annotations.Nullable;
  * in the temporary file of the {@link PlanStore}. Only {@link #expectEffects} is thread-safe.
  */
 final class TreeVerifier {
-  private static final int MIN_LISTED_CHILD_COUNT = 16;
+  private static final int MIN_LISTED_CHILD_COUNT = 2;
 
   /** Bounds the listing of a parent whose children come mostly from other inputs. */
   private static final int MAX_LISTED_NODES_PER_CHILD = 32;
 
   private static final int PAGE_NODE_COUNT = 2000;
+
+  /** Orders with a few lines each are read together, and not one at a time. */
+  private static final String GRANDPARENTS_SQL =
+      "SELECT p.parent, count(*) FROM expected c JOIN expected p ON p.id = c.parent WHERE p.parent != ''";
+
+  private static final String PARENTS_SQL =
+      "SELECT parent, count(*) FROM expected WHERE parent != '' AND is_equal IS NULL";
 
   private final ServerClient server;
   private final PlanStore store;
@@ -102,16 +109,8 @@ final class TreeVerifier {
   /** Reads the expected nodes, up to the first that has ended. */
   Differences findDifferences() {
     store.update("UPDATE expected SET is_equal = NULL");
-    String sql =
-        "SELECT parent, count(*) FROM expected WHERE parent != '' GROUP BY 1 HAVING count(*) >= ?";
-    store.forEachRow(
-        sql,
-        row -> Map.entry(ByteString.copyFrom(row.getBytes(1)), row.getLong(2)),
-        childCount ->
-            compareNodes(
-                ReadRequest.newBuilder().setNode(childCount.getKey()).setDepth(1),
-                childCount.getValue() * MAX_LISTED_NODES_PER_CHILD),
-        MIN_LISTED_CHILD_COUNT);
+    compareListings(GRANDPARENTS_SQL, 2);
+    compareListings(PARENTS_SQL, 1);
     for (Expectation unread = findExpectation("is_equal IS NULL", 0);
         unread != null;
         unread = findExpectation("is_equal IS NULL", unread.rowId())) {
@@ -123,12 +122,25 @@ final class TreeVerifier {
     return new Differences(null, edited == null ? null : edited.describeNode());
   }
 
+  /** {@code sql} selects ancestors at {@code depth}, and counts their unread expected nodes. */
+  private void compareListings(String sql, int depth) {
+    store.forEachRow(
+        sql + " GROUP BY 1 HAVING count(*) >= ?",
+        row -> Map.entry(ByteString.copyFrom(row.getBytes(1)), row.getLong(2)),
+        nodeCount ->
+            compareNodes(
+                ReadRequest.newBuilder().setNode(nodeCount.getKey()).setDepth(depth),
+                nodeCount.getValue() * MAX_LISTED_NODES_PER_CHILD),
+        MIN_LISTED_CHILD_COUNT);
+  }
+
   /** Compares whole pages until they hold {@code minNodeCount} nodes, and returns their count. */
   private long compareNodes(ReadRequest.Builder request, long minNodeCount) {
     NodeParts parts = new NodeParts();
     long nodeCount = 0;
+    request.setMaxNodeCount((int) Math.min(PAGE_NODE_COUNT, Math.max(2, minNodeCount)));
     do {
-      ReadResponse page = server.readPage(request.setMaxNodeCount(PAGE_NODE_COUNT).build());
+      ReadResponse page = server.readPage(request.build());
       for (Node part : page.getNodesList()) {
         Node node = parts.addPart(part);
         if (node != null) {

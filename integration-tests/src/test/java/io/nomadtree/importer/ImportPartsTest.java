@@ -2,6 +2,7 @@ package io.nomadtree.importer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import io.nomadtree.client.Device;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Values;
@@ -33,6 +34,13 @@ class ImportPartsTest extends BulkTestBase {
       {"tables": [{"file": "rows.csv", "columns": {"item": "text", "gift": "text"},
         "nodes": [{"parent": {"path": ["TARGET", "items", "{item}"]},
                    "references": {"gift": {"path": ["TARGET", "items", "{gift}"], "pinned": true}}}]}]}
+      """;
+  private static final String ORDER_MAPPING =
+      """
+      {"tables": [{"file": "rows.csv", "columns": {"item": "text", "order": "text"}, "nodes": [
+        {"type": "order", "key": "{order}", "shared": true, "parent": {"path": ["TARGET", "items", "{item}"]},
+         "path": ["orders"], "fields": {"number": "order"}},
+        {"parent": {"type": "order", "key": "{order}"}}]}]}
       """;
 
   @Test
@@ -175,6 +183,42 @@ class ImportPartsTest extends BulkTestBase {
 
     assertThat(describeSubtree(target))
         .containsExactly(".", "./items", "./items/ {id='a', price=1}");
+  }
+
+  /** Each request takes a round trip, and a part has a hundred thousand rows. */
+  @Test
+  void readsNeitherEachPathNorEachResumedRow() throws Exception {
+    writeFile("mapping.json", ITEM_MAPPING.replace("spread", "near"));
+    writePart("items", "id,price\n" + createLines(50, "#,1"));
+    assertExitCode(importParts("items"), 0);
+    writeFile("mapping.json", ORDER_MAPPING.replace("TARGET", target.substring(1)));
+    StringBuilder rows = new StringBuilder("item,order\n");
+    for (int line = 0; line < 1000; line++) {
+      rows.append(line / 50).append(",order-").append(line / 2).append('\n');
+    }
+    writePart("orders", rows.toString());
+
+    assertThat(countReadsOfImport("orders")).isLessThan(20);
+    assertThat(countReadsOfImport("orders")).isLessThan(100);
+  }
+
+  private int countReadsOfImport(String part) throws Exception {
+    AtomicInteger readCount = new AtomicInteger();
+    int exitCode =
+        InterceptedImport.runImport(
+            createClientOptions(),
+            Stream.of("--parts", "--into", target, "--mapping", directory.resolve("mapping.json"), directory.resolve(part)),
+            new InterceptedImport.UploadCallback() {
+              @Override
+              public void handleUpload(int uploadNumber) {}
+
+              @Override
+              public void handleRead() {
+                readCount.incrementAndGet();
+              }
+            });
+    assertThat(exitCode).isZero();
+    return readCount.get();
   }
 
   @Test

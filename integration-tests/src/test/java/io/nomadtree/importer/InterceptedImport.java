@@ -24,6 +24,9 @@ public final class InterceptedImport {
   public interface UploadCallback {
     /** The first upload has {@code uploadNumber} 1. */
     void handleUpload(int uploadNumber) throws IOException;
+
+    /** Runs before each request that is no upload. */
+    default void handleRead() {}
   }
 
   /** Returns the exit code, or throws the failure for which the command exits with 1. */
@@ -63,6 +66,7 @@ public final class InterceptedImport {
     @Override
     public <T extends Message> T send(Call call, String path, Message request, Parser<T> parser)
         throws IOException {
+      callback.handleRead();
       return delegate.send(call, path, request, parser);
     }
 
