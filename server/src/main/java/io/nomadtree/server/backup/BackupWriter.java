@@ -44,30 +44,32 @@ public final class BackupWriter {
   public CompletableFuture<Snapshot> writeBackup(
       Supplier<CompletableFuture<Long>> timestampSource) {
     return client
-        .callFirstShard(BackupClient.FIRST_KEY, BackupRequest.newBuilder().setReadState(true))
+        .callAllShards(KeyRange.ALL, BackupRequest.newBuilder().setReadState(true))
         .thenCompose(
-            reply -> {
-              epochs = new Epochs(reply.response().getEpochState());
+            shards -> {
+              epochs = new Epochs(shards.getFirst().response().getEpochState());
+              // With the ranges known, the slower steps need not find one shard after the other.
+              List<KeyRange> ranges = shards.stream().map(BackupClient.Reply::range).toList();
               // A pin that is read later can have passed the base of a commit that the backup
               // lacks.
               return new Streams()
                   .copySections(
-                      List.of(KeyRange.ALL), ReadBackupPage.newBuilder(), BackupSection.DEVICES);
-            })
+                      ranges, ReadBackupPage.newBuilder(), BackupSection.DEVICES)
         .thenCompose(_ -> timestampSource.get())
-        .thenCompose(this::copySnapshot);
+        .thenCompose(timestamp -> copySnapshot(timestamp, ranges));
+            });
   }
 
-  private CompletableFuture<Snapshot> copySnapshot(long timestamp) {
+  private CompletableFuture<Snapshot> copySnapshot(long timestamp, List<KeyRange> ranges) {
     ReadBackupPage.Builder page = ReadBackupPage.newBuilder().setTimestamp(timestamp);
     // A coordinator's verdict is logged before any participant unlocks, so all shards come first.
-    return client
-        .callAllShards(KeyRange.ALL, BackupRequest.newBuilder().setSeal(timestamp))
+    BackupRequest.Builder seal = BackupRequest.newBuilder().setSeal(timestamp);
+    return Futures.collect(ranges.stream().map(range -> client.callAllShards(range, seal)).toList())
         .thenCompose(
             seals ->
                 new Streams()
                     .copySections(
-                        seals.stream().map(BackupClient.Reply::range).toList(),
+                        seals.stream().flatMap(List::stream).map(BackupClient.Reply::range).toList(),
                         page,
                         BackupSection.TREE,
                         BackupSection.TRANSACTIONS))
