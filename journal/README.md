@@ -127,6 +127,7 @@ the [manual](../README.md#documentation) describes today's. [bugs/](bugs) has th
 - [Comparing with PostgreSQL](postgres-comparison.md)
 - [Full size, scaling, and a cost model](scale.md)
 - [One fleet of 400,000 devices](one-large-fleet.md)
+- [Where the time goes at full size](where-the-time-goes.md)
 - [Regions, and balancing by weight](regional-placement.md)
 - [Cheaper load generators](load-generators.md)
 - [What the corrections of 0.3.0 cost the morning sync](correction-costs.md)

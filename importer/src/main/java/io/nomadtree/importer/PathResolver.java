@@ -1,6 +1,5 @@
 package io.nomadtree.importer;
 
-import java.util.Objects;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import io.nomadtree.client.ServerClient;
@@ -15,6 +14,7 @@ import io.nomadtree.protocol.ReadResponse;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;

@@ -2,7 +2,6 @@ package io.nomadtree.importer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.concurrent.atomic.AtomicInteger;
 import io.nomadtree.client.Device;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Values;
@@ -16,6 +15,7 @@ import java.nio.file.Files;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -207,7 +207,13 @@ class ImportPartsTest extends BulkTestBase {
     int exitCode =
         InterceptedImport.runImport(
             createClientOptions(),
-            Stream.of("--parts", "--into", target, "--mapping", directory.resolve("mapping.json"), directory.resolve(part)),
+            Stream.of(
+                "--parts",
+                "--into",
+                target,
+                "--mapping",
+                directory.resolve("mapping.json"),
+                directory.resolve(part)),
             new InterceptedImport.UploadCallback() {
               @Override
               public void handleUpload(int uploadNumber) {}

@@ -21,7 +21,10 @@ final class CpuProfile {
           Map.entry("JIT", Pattern.compile("CompileBroker")),
           Map.entry("GC", Pattern.compile("^\\[(GC Thread|G1 )")),
           Map.entry("TLS", Pattern.compile("sun/security/ssl|SSL_|handler/ssl/SslHandler\\.wrap")),
-          Map.entry("sockets", Pattern.compile("Socket(Dispatcher|ChannelImpl|Impl)|[eE][pP]oll_?[wW]ait|sock_|tcp_")),
+          Map.entry(
+              "sockets",
+              Pattern.compile(
+                  "Socket(Dispatcher|ChannelImpl|Impl)|[eE][pP]oll_?[wW]ait|sock_|tcp_")),
           Map.entry("files", Pattern.compile("pread|pwrite|f(data)?sync|ext4_|FileChannelImpl")),
           Map.entry("waking threads", Pattern.compile("futex|Unsafe\\.(un)?park|eventfd|EventFD")));
 

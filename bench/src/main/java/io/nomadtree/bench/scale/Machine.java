@@ -16,7 +16,8 @@ import java.util.stream.Stream;
  * @param counters from record-counters
  * @param stepTimes the start and end of each step of run-step, if the host ran any
  */
-record Machine(String host, String role, Path directory, CsvTable counters, List<Double> stepTimes) {
+record Machine(
+    String host, String role, Path directory, CsvTable counters, List<Double> stepTimes) {
   static final String SERVERS = "servers";
   private static final String TIME = "unixSeconds";
   private static final int SMOOTHING_ROW_COUNT = 3;
@@ -25,7 +26,8 @@ record Machine(String host, String role, Path directory, CsvTable counters, List
     JsonNode run = new JsonMapper().readTree(directory.resolve("run.json").toFile());
     String role =
         Stream.of(SERVERS, "clients", "stores")
-            .filter(list -> run.path(list).valueStream().anyMatch(item -> item.asText().equals(host)))
+            .filter(
+                list -> run.path(list).valueStream().anyMatch(item -> item.asText().equals(host)))
             .findFirst()
             .orElse("coordinator");
     Path steps = directory.resolve("steps.csv");
@@ -79,7 +81,11 @@ record Machine(String host, String role, Path directory, CsvTable counters, List
             .filter(load -> load[0] >= from && load[0] <= to)
             .toList();
     double threshold = new Samples(loads, load -> load[1]).getQuantile(0.9) / 3;
-    return loads.stream().filter(load -> load[1] >= threshold).mapToDouble(load -> load[0]).max().orElse(from);
+    return loads.stream()
+        .filter(load -> load[1] >= threshold)
+        .mapToDouble(load -> load[0])
+        .max()
+        .orElse(from);
   }
 
   List<Path> listFiles(String suffix) throws IOException {

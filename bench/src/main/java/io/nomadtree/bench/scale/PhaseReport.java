@@ -55,7 +55,9 @@ public final class PhaseReport {
     }
     storm = syncs;
     Samples stepTimes =
-        new Samples(machines.stream().flatMap(machine -> machine.stepTimes().stream()).toList(), time -> time);
+        new Samples(
+            machines.stream().flatMap(machine -> machine.stepTimes().stream()).toList(),
+            time -> time);
     start = syncs == null ? stepTimes.getQuantile(0) : syncs.getFirstArrival();
     end = (syncs == null ? stepTimes : syncs.getFinishTimes()).getQuantile(1);
   }
@@ -69,7 +71,9 @@ public final class PhaseReport {
   }
 
   void printReport() throws IOException {
-    output.printf("It took %.1f s.%n%n| Finished after s | 50%% | 90%% | Last |%n|---|---|---|---|%n", end - start);
+    output.printf(
+        "It took %.1f s.%n%n| Finished after s | 50%% | 90%% | Last |%n|---|---|---|---|%n",
+        end - start);
     double tailStart;
     if (storm == null) {
       tailStart = printFinishTimes("Servers", new Samples(servers, this::findFinishTime));
@@ -88,7 +92,10 @@ public final class PhaseReport {
     if (times.getQuantile(1) > start) {
       output.printf(
           "| %s | %.1f | %.1f | %.1f |%n",
-          label, times.getQuantile(0.5) - start, times.getQuantile(0.9) - start, times.getQuantile(1) - start);
+          label,
+          times.getQuantile(0.5) - start,
+          times.getQuantile(0.9) - start,
+          times.getQuantile(1) - start);
     }
     return times.getQuantile(0.9);
   }
@@ -101,7 +108,10 @@ public final class PhaseReport {
         .forEach(
             (role, members) -> {
               double percentTicks =
-                  new Samples(members, Machine::getCoreCount).computeSum() * (to - start) * TICKS_PER_SECOND / 100;
+                  new Samples(members, Machine::getCoreCount).computeSum()
+                      * (to - start)
+                      * TICKS_PER_SECOND
+                      / 100;
               ToDoubleFunction<String> measure = counter -> sumGrowth(members, counter, to);
               double nodeTicks = measure.applyAsDouble("nodeTicks");
               output.printf(
@@ -109,7 +119,10 @@ public final class PhaseReport {
                   members.size(),
                   role,
                   nodeTicks / percentTicks,
-                  (measure.applyAsDouble("userTicks") + measure.applyAsDouble("kernelTicks") - nodeTicks) / percentTicks,
+                  (measure.applyAsDouble("userTicks")
+                          + measure.applyAsDouble("kernelTicks")
+                          - nodeTicks)
+                      / percentTicks,
                   measure.applyAsDouble("ioWaitTicks") / percentTicks,
                   measure.applyAsDouble("stolenTicks") / percentTicks,
                   measure.applyAsDouble("idleTicks") / percentTicks,
@@ -127,7 +140,9 @@ public final class PhaseReport {
   private void printTotals() {
     ToDoubleFunction<String> measure = counter -> sumGrowth(servers, counter, end);
     double nodeSeconds = measure.applyAsDouble("nodeTicks") / TICKS_PER_SECOND;
-    double busySeconds = (measure.applyAsDouble("userTicks") + measure.applyAsDouble("kernelTicks")) / TICKS_PER_SECOND;
+    double busySeconds =
+        (measure.applyAsDouble("userTicks") + measure.applyAsDouble("kernelTicks"))
+            / TICKS_PER_SECOND;
     output.printf(
         "%nAll servers: %.0f s of node CPU, %.0f s of all CPU, %.2f GB sent, %.2f GB received, %.2f GB read, %.2f GB written; %.2f ms for each disk read.%n",
         nodeSeconds,
@@ -152,18 +167,32 @@ public final class PhaseReport {
 
   /** Compares the last servers, or in a storm the busiest, with the median one. */
   private void printOutliers() {
-    List<String> counters = List.of("nodeTicks", "stolenTicks", "sentBytes", "sentPackets", "readCount");
-    output.printf("%n| Server | %s |%n|%s%n", String.join(" | ", counters), "---|".repeat(counters.size() + 1));
-    printCounters("Median", counters, counter -> new Samples(servers, server -> server.measureGrowth(counter, start, end)).getQuantile(0.5));
+    List<String> counters =
+        List.of("nodeTicks", "stolenTicks", "sentBytes", "sentPackets", "readCount");
+    output.printf(
+        "%n| Server | %s |%n|%s%n",
+        String.join(" | ", counters), "---|".repeat(counters.size() + 1));
+    printCounters(
+        "Median",
+        counters,
+        counter ->
+            new Samples(servers, server -> server.measureGrowth(counter, start, end))
+                .getQuantile(0.5));
     ToDoubleFunction<Machine> getRank =
-        storm == null ? this::findFinishTime : server -> server.measureGrowth("nodeTicks", start, end);
+        storm == null
+            ? this::findFinishTime
+            : server -> server.measureGrowth("nodeTicks", start, end);
     servers.stream()
         .sorted(Comparator.comparingDouble(getRank).reversed())
         .limit(LISTED_COUNT)
-        .forEach(server -> printCounters(server.host(), counters, counter -> server.measureGrowth(counter, start, end)));
+        .forEach(
+            server ->
+                printCounters(
+                    server.host(), counters, counter -> server.measureGrowth(counter, start, end)));
   }
 
-  private void printCounters(String label, List<String> counters, ToDoubleFunction<String> measure) {
+  private void printCounters(
+      String label, List<String> counters, ToDoubleFunction<String> measure) {
     output.println(
         counters.stream()
             .map(counter -> "%,.0f".formatted(measure.applyAsDouble(counter)))
@@ -175,14 +204,16 @@ public final class PhaseReport {
     for (Machine server : servers) {
       for (Path file : server.listFiles(".jfr.gz")) {
         // The link's simulated transfer time delays a request, and is no part of its wait.
-        stages.addAll(Stage.readRecording(server.host(), file, start, storm == null ? end : end + 2));
+        stages.addAll(
+            Stage.readRecording(server.host(), file, start, storm == null ? end : end + 2));
       }
     }
     if (storm != null) {
       storm.addStages(stages);
       storm.printWaits(output);
     }
-    output.println("\n| Stage, in ms | Count | Mean | p50 | p99 | Most time on |\n|---|---|---|---|---|---|");
+    output.println(
+        "\n| Stage, in ms | Count | Mean | p50 | p99 | Most time on |\n|---|---|---|---|---|---|");
     stages.stream()
         .collect(groupingBy(Stage::getLabel, TreeMap::new, toList()))
         .forEach(
@@ -191,7 +222,11 @@ public final class PhaseReport {
               if (members.size() >= MIN_STAGE_COUNT) {
                 output.printf(
                     "| %s | %,d | %.2f | %.2f | %.1f | %s |%n",
-                    label, members.size(), millis.computeMean(), millis.getQuantile(0.5), millis.getQuantile(0.99),
+                    label,
+                    members.size(),
+                    millis.computeMean(),
+                    millis.getQuantile(0.5),
+                    millis.getQuantile(0.99),
                     formatLargestShares(members, millis.computeSum()));
               }
             });

@@ -14,7 +14,8 @@ import jdk.jfr.consumer.RecordingFile;
 /** A {@code StageEvent} or a pause of the garbage collector. {@code start} is in Unix seconds. */
 record Stage(String host, String name, String detail, int shardId, double start, double millis) {
   /** Reads the stages of a gzipped recording that began between {@code from} and {@code to}. */
-  static List<Stage> readRecording(String host, Path file, double from, double to) throws IOException {
+  static List<Stage> readRecording(String host, Path file, double from, double to)
+      throws IOException {
     Path recording = Files.createTempFile("stages", ".jfr");
     try (InputStream input = new GZIPInputStream(Files.newInputStream(file))) {
       Files.copy(input, recording, StandardCopyOption.REPLACE_EXISTING);

@@ -88,22 +88,30 @@ final class SyncBreakdown {
             .sorted(Comparator.comparingDouble(sync -> sync.waitMillis))
             .toList();
     List<Sync> tail = sorted.subList((int) (sorted.size() * (1 - TAIL_SHARE)), sorted.size());
-    output.println("\n| Part of a sync, in ms | Mean | p50 | p99 | Mean of the slowest 1% of the syncs |\n|---|---|---|---|---|");
+    output.println(
+        "\n| Part of a sync, in ms | Mean | p50 | p99 | Mean of the slowest 1% of the syncs |\n|---|---|---|---|---|");
     listParts()
         .forEach(
             (name, getMillis) -> {
               Samples all = new Samples(sorted, getMillis);
               output.printf(
                   "| %s | %.1f | %.1f | %.1f | %.1f |%n",
-                  name, all.computeMean(), all.getQuantile(0.5), all.getQuantile(0.99),
+                  name,
+                  all.computeMean(),
+                  all.getQuantile(0.5),
+                  all.getQuantile(0.99),
                   new Samples(tail, getMillis).computeMean());
             });
     double start = getFirstArrival();
     output.printf(
         "%nThe slowest sync took %.0f ms. Of the slowest %d, %d sent several requests.%n",
-        sorted.getLast().waitMillis, tail.size(), tail.stream().filter(sync -> sync.requestCount > 1).count());
+        sorted.getLast().waitMillis,
+        tail.size(),
+        tail.stream().filter(sync -> sync.requestCount > 1).count());
     output.println("- By server: " + formatMostFrequent(tail, sync -> sync.host));
-    output.println("- By second of arrival: " + formatMostFrequent(tail, sync -> (int) (sync.arrival - start)));
+    output.println(
+        "- By second of arrival: "
+            + formatMostFrequent(tail, sync -> (int) (sync.arrival - start)));
   }
 
   /** The parts after the first add up to it. */
@@ -114,10 +122,13 @@ final class SyncBreakdown {
     parts.put(
         "Connecting, TLS, admission, transfer and backoff",
         sync -> sync.waitMillis - sync.startDelayMillis - sync.sumStages("sync"));
-    parts.put("Forwarding to the home shard", sync -> sync.sumStages("sync") - sync.sumStages("upload", "download"));
+    parts.put(
+        "Forwarding to the home shard",
+        sync -> sync.sumStages("sync") - sync.sumStages("upload", "download"));
     parts.put(
         "The coordinator's queue, loading and planning",
-        sync -> sync.sumStages("upload") - sync.sumStages("prepare", "evaluate", "decide", "finish"));
+        sync ->
+            sync.sumStages("upload") - sync.sumStages("prepare", "evaluate", "decide", "finish"));
     parts.put("Prepare", sync -> sync.sumStages("prepare"));
     parts.put("Evaluate", sync -> sync.sumStages("evaluate"));
     parts.put("Log the decision", sync -> sync.sumStages("decide"));

@@ -1,10 +1,10 @@
 package io.nomadtree.server.backup;
 
-import io.nomadtree.server.rpc.Futures;
 import com.google.protobuf.ByteString;
 import io.nomadtree.server.objectstore.ObjectStore;
 import io.nomadtree.server.proto.BackupRecord;
 import io.nomadtree.server.proto.BackupResponse;
+import io.nomadtree.server.rpc.Futures;
 import io.nomadtree.server.rpc.KeyRange;
 import io.nomadtree.server.shard.Leadership;
 import java.util.List;
@@ -37,7 +37,8 @@ record ArchivedPages(Leadership leadership, Restorer restorer, @Nullable ObjectS
 
   CompletableFuture<BackupResponse.Builder> restorePage(String name, KeyRange range) {
     return usePage(
-        name, page -> restorer.restorePage(page, range).thenApply(_ -> BackupResponse.newBuilder()));
+        name,
+        page -> restorer.restorePage(page, range).thenApply(_ -> BackupResponse.newBuilder()));
   }
 
   private CompletableFuture<BackupResponse.Builder> usePage(
@@ -45,13 +46,16 @@ record ArchivedPages(Leadership leadership, Restorer restorer, @Nullable ObjectS
     CompletableFuture<Optional<ByteString>> page =
         archive == null
             ? CompletableFuture.completedFuture(Optional.empty())
-            : Futures.composeOn(leadership, () -> archive.getObject(name)).exceptionally(_ -> Optional.empty());
+            : Futures.composeOn(leadership, () -> archive.getObject(name))
+                .exceptionally(_ -> Optional.empty());
     return page.thenComposeAsync(
         content ->
             content
                 .map(action)
                 .orElseGet(
-                    () -> CompletableFuture.completedFuture(BackupResponse.newBuilder().setLacksPage(true))),
+                    () ->
+                        CompletableFuture.completedFuture(
+                            BackupResponse.newBuilder().setLacksPage(true))),
         leadership.getExecutor());
   }
 

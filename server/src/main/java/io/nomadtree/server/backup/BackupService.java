@@ -218,7 +218,8 @@ public final class BackupService {
                   : restorer.replayPage(
                       request.getRestorePage(), request.getLogPageNumber(), range));
       case CHECK_ARCHIVED_PAGE -> archivedPages.checkPage(request.getCheckArchivedPage());
-      case RESTORE_ARCHIVED_PAGE -> archivedPages.restorePage(request.getRestoreArchivedPage(), range);
+      case RESTORE_ARCHIVED_PAGE ->
+          archivedPages.restorePage(request.getRestoreArchivedPage(), range);
       case FINISH_RESTORE ->
           acknowledge(
               restorer.finishRestore(

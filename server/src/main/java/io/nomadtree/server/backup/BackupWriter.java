@@ -53,10 +53,9 @@ public final class BackupWriter {
               // A pin that is read later can have passed the base of a commit that the backup
               // lacks.
               return new Streams()
-                  .copySections(
-                      ranges, ReadBackupPage.newBuilder(), BackupSection.DEVICES)
-        .thenCompose(_ -> timestampSource.get())
-        .thenCompose(timestamp -> copySnapshot(timestamp, ranges));
+                  .copySections(ranges, ReadBackupPage.newBuilder(), BackupSection.DEVICES)
+                  .thenCompose(_ -> timestampSource.get())
+                  .thenCompose(timestamp -> copySnapshot(timestamp, ranges));
             });
   }
 
@@ -69,7 +68,10 @@ public final class BackupWriter {
             seals ->
                 new Streams()
                     .copySections(
-                        seals.stream().flatMap(List::stream).map(BackupClient.Reply::range).toList(),
+                        seals.stream()
+                            .flatMap(List::stream)
+                            .map(BackupClient.Reply::range)
+                            .toList(),
                         page,
                         BackupSection.TREE,
                         BackupSection.TRANSACTIONS))

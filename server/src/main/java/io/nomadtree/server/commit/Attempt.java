@@ -1,6 +1,5 @@
 package io.nomadtree.server.commit;
 
-import io.nomadtree.server.runtime.StageEvent;
 import com.google.protobuf.ByteString;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.NomadtreeException;
@@ -17,6 +16,7 @@ import io.nomadtree.server.rpc.Futures;
 import io.nomadtree.server.rpc.ShardMap;
 import io.nomadtree.server.rpc.ShardRouter;
 import io.nomadtree.server.rpc.StaleShardMapException;
+import io.nomadtree.server.runtime.StageEvent;
 import io.nomadtree.server.shard.CommitLimit;
 import io.nomadtree.server.shard.Leadership;
 import io.nomadtree.server.shard.Lock;
@@ -268,10 +268,11 @@ final class Attempt {
         ancestorLoader.loadRecent(needs.recentAncestors);
     CompletableFuture<List<Answer>> allAnswers = Futures.collect(answers);
     Futures.onComplete(
-        round.finishWith(allAnswers
-            .thenCombine(ancestors, (received, _) -> received)
-            .thenCombine(recentAncestors, (received, _) -> received)
-            .thenCombine(upload.context().sources().loadMissing(), (received, _) -> received)),
+        round.finishWith(
+            allAnswers
+                .thenCombine(ancestors, (received, _) -> received)
+                .thenCombine(recentAncestors, (received, _) -> received)
+                .thenCombine(upload.context().sources().loadMissing(), (received, _) -> received)),
         leadership.getExecutor(),
         received -> {
           received.forEach(answer -> leadership.observe(answer.response.getProposal()));

@@ -1,6 +1,5 @@
 package io.nomadtree.server.commit;
 
-import io.nomadtree.server.runtime.StageEvent;
 import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.server.proto.AttemptKey;
@@ -16,6 +15,7 @@ import io.nomadtree.server.rpc.ShardRouter;
 import io.nomadtree.server.rpc.StaleShardMapException;
 import io.nomadtree.server.rules.SourceCache;
 import io.nomadtree.server.runtime.MemoryBudget;
+import io.nomadtree.server.runtime.StageEvent;
 import io.nomadtree.server.shard.Leadership;
 import io.nomadtree.server.shard.Participant;
 import io.nomadtree.server.shard.ShardKeys;
@@ -124,10 +124,12 @@ public final class Coordinator {
     }
     uploadCountsBySender.merge(sender, 1, Integer::sum);
     var _ =
-        StageEvent.start("upload", request.getSubject()).finishWith(result).whenComplete(
-            (_, _) ->
-                uploadCountsBySender.computeIfPresent(
-                    sender, (_, count) -> count == 1 ? null : count - 1));
+        StageEvent.start("upload", request.getSubject())
+            .finishWith(result)
+            .whenComplete(
+                (_, _) ->
+                    uploadCountsBySender.computeIfPresent(
+                        sender, (_, count) -> count == 1 ? null : count - 1));
     enqueue(
         request.getHomeKey(),
         () -> {
@@ -416,14 +418,18 @@ public final class Coordinator {
     Decision decision = proposal.entry().getDecision();
     String subject = upload.context().request().getSubject();
     CompletableFuture<Void> logged =
-        StageEvent.start("decide", subject).finishWith(leadership.append(
-            proposal.entry().toBuilder().addAllForgottenDecisions(finisher.takeFinished())));
+        StageEvent.start("decide", subject)
+            .finishWith(
+                leadership.append(
+                    proposal.entry().toBuilder()
+                        .addAllForgottenDecisions(finisher.takeFinished())));
     Map<Integer, CompletableFuture<?>> earlyCalls =
         finisher.offerFinishes(decision, logged, proposal.witnessNodeIdsByShard());
     leadership.whenDone(
         logged,
         () -> {
-          CompletableFuture<Void> applied = StageEvent.start("finish", subject).finishWith(finisher.finish(decision, earlyCalls));
+          CompletableFuture<Void> applied =
+              StageEvent.start("finish", subject).finishWith(finisher.finish(decision, earlyCalls));
           runningAttempts.remove(decision.getAttempt());
           participant.releaseLocal(decision.getAttempt());
           UploadResponse response = createResponse(upload, proposal);

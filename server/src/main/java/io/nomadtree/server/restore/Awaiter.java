@@ -1,13 +1,13 @@
 package io.nomadtree.server.restore;
 
-import java.util.concurrent.Future;
-import java.util.Iterator;
-import java.util.ArrayList;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.Future;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 
@@ -50,10 +50,11 @@ public interface Awaiter {
   }
 
   /**
-   * Runs {@code request} for up to {@code parallelism} items at a time. Unlike in {@link #awaitEach},
-   * a slow request delays no other.
+   * Runs {@code request} for up to {@code parallelism} items at a time. Unlike in {@link
+   * #awaitEach}, a slow request delays no other.
    */
-  default <T> void awaitAll(List<T> items, int parallelism, Function<T, CompletableFuture<?>> request) {
+  default <T> void awaitAll(
+      List<T> items, int parallelism, Function<T, CompletableFuture<?>> request) {
     Iterator<T> remaining = items.iterator();
     List<CompletableFuture<?>> running = new ArrayList<>();
     while (remaining.hasNext() || !running.isEmpty()) {

@@ -121,7 +121,8 @@ public final class BackupLoader {
    */
   CompletableFuture<Boolean> loadArchivedPage(String name, KeyRange range) {
     return client
-        .callAllShards(range, BackupRequest.newBuilder().setEpoch(epoch).setRestoreArchivedPage(name))
+        .callAllShards(
+            range, BackupRequest.newBuilder().setEpoch(epoch).setRestoreArchivedPage(name))
         .thenApply(replies -> replies.stream().noneMatch(reply -> reply.response().getLacksPage()));
   }
 

@@ -64,7 +64,8 @@ final class BasePages {
               }
               rangesByName.put(
                   name,
-                  new KeyRange(reply.response().getPageFirstKey(), reply.response().getPageLastKey()));
+                  new KeyRange(
+                      reply.response().getPageFirstKey(), reply.response().getPageLastKey()));
               return CompletableFuture.completedFuture(ByteString.EMPTY);
             });
   }
@@ -72,7 +73,9 @@ final class BasePages {
   private CompletableFuture<?> loadPage(String name, BackupLoader loader) {
     KeyRange range = rangesByName.get(name);
     CompletableFuture<Boolean> isLoaded =
-        range == null ? CompletableFuture.completedFuture(false) : loader.loadArchivedPage(name, range);
+        range == null
+            ? CompletableFuture.completedFuture(false)
+            : loader.loadArchivedPage(name, range);
     return isLoaded.thenCompose(
         isDone ->
             isDone

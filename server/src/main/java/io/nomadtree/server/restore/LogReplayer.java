@@ -1,8 +1,5 @@
 package io.nomadtree.server.restore;
 
-import io.nomadtree.server.rpc.KeyRange;
-import java.util.HashMap;
-import java.util.Map;
 import com.google.protobuf.ByteString;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.protocol.Resolution;
@@ -20,13 +17,16 @@ import io.nomadtree.server.proto.StoredConsumer;
 import io.nomadtree.server.proto.StoredRules;
 import io.nomadtree.server.proto.StoredTransaction;
 import io.nomadtree.server.proto.TokenEndingList;
+import io.nomadtree.server.rpc.KeyRange;
 import io.nomadtree.server.shard.ChunkCodec;
 import io.nomadtree.server.shard.ShardKeys;
 import io.nomadtree.server.storage.KeySpace;
 import io.nomadtree.server.tree.EncodedWrite;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 

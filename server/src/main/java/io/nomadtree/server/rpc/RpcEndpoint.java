@@ -1,6 +1,5 @@
 package io.nomadtree.server.rpc;
 
-import io.nomadtree.server.runtime.StageEvent;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import io.nomadtree.core.NomadtreeException;
@@ -10,6 +9,7 @@ import io.nomadtree.server.proto.RpcMessage;
 import io.nomadtree.server.proto.ShardRequest;
 import io.nomadtree.server.proto.ShardResponse;
 import io.nomadtree.server.runtime.Scheduler;
+import io.nomadtree.server.runtime.StageEvent;
 import io.nomadtree.server.runtime.Transport;
 import io.nomadtree.server.storage.Messages;
 import java.util.List;

@@ -1,6 +1,5 @@
 package io.nomadtree.server.rpc;
 
-import io.nomadtree.server.runtime.StageEvent;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.server.proto.RpcMessage;
 import io.nomadtree.server.proto.ShardRequest;
@@ -8,6 +7,7 @@ import io.nomadtree.server.proto.ShardResponse;
 import io.nomadtree.server.replication.CommitWitness;
 import io.nomadtree.server.runtime.Environment;
 import io.nomadtree.server.runtime.Scheduler;
+import io.nomadtree.server.runtime.StageEvent;
 import io.nomadtree.server.runtime.Transport;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,6 +1,5 @@
 package io.nomadtree.server.shard;
 
-import io.nomadtree.server.runtime.StageEvent;
 import com.google.protobuf.ByteString;
 import io.nomadtree.core.Timestamps;
 import io.nomadtree.server.proto.AttemptKey;
@@ -13,6 +12,7 @@ import io.nomadtree.server.rpc.Futures;
 import io.nomadtree.server.rpc.KeyRange;
 import io.nomadtree.server.runtime.Environment;
 import io.nomadtree.server.runtime.Scheduler;
+import io.nomadtree.server.runtime.StageEvent;
 import io.nomadtree.server.time.ClusterTime;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -172,7 +172,8 @@ public final class Leadership implements Scheduler {
   }
 
   public CompletableFuture<Void> append(ByteString serializedEntry) {
-    CompletableFuture<Void> applied = StageEvent.start("replicate", shardId).finishWith(log.append(term, serializedEntry));
+    CompletableFuture<Void> applied =
+        StageEvent.start("replicate", shardId).finishWith(log.append(term, serializedEntry));
     if (!isSamplingLatency) {
       isSamplingLatency = true;
       long startMillis = environment.getMonotonicMillis();

@@ -1,6 +1,5 @@
 package io.nomadtree.server.shard;
 
-import io.nomadtree.server.runtime.StageEvent;
 import io.nomadtree.server.proto.AttemptKey;
 import io.nomadtree.server.proto.Finish;
 import io.nomadtree.server.proto.PrepareRequest;
@@ -12,6 +11,7 @@ import io.nomadtree.server.replication.proto.LogPosition;
 import io.nomadtree.server.rpc.Futures;
 import io.nomadtree.server.rpc.KeyRange;
 import io.nomadtree.server.rpc.ShardRouter;
+import io.nomadtree.server.runtime.StageEvent;
 import io.nomadtree.server.tree.NodeHistory;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -129,7 +129,11 @@ public final class Participant {
     KeyRange parentRange = needsParents ? leadership.getRange() : null;
     CompletableFuture<FactReader.Result> facts =
         CompletableFuture.supplyAsync(
-            () -> StageEvent.measure("readFacts", leadership.getShardId(), () -> FactReader.read(leadership.getState(), request.getQuery(), parentRange)),
+            () ->
+                StageEvent.measure(
+                    "readFacts",
+                    leadership.getShardId(),
+                    () -> FactReader.read(leadership.getState(), request.getQuery(), parentRange)),
             leadership.getEnvironment().getCommitPool());
     Futures.onComplete(
         CompletableFuture.allOf(facts, logged, leased),

@@ -1,6 +1,5 @@
 package io.nomadtree.server.sync;
 
-import io.nomadtree.server.runtime.StageEvent;
 import com.google.protobuf.ByteString;
 import io.nomadtree.core.Limits;
 import io.nomadtree.core.NomadtreeException;
@@ -27,6 +26,7 @@ import io.nomadtree.server.proto.ShardRequest;
 import io.nomadtree.server.proto.UploadRequest;
 import io.nomadtree.server.proto.UploadResponse;
 import io.nomadtree.server.rpc.Futures;
+import io.nomadtree.server.runtime.StageEvent;
 import io.nomadtree.server.shard.Epochs;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -160,7 +160,8 @@ final class Sync {
               return Futures.repeat(Runnable::run, this::uploadNextChunk)
                   .exceptionallyCompose(error -> skipHomeShard(Futures.toError(error)));
             })
-        .thenCompose(_ -> StageEvent.start("download", principal.subject()).finishWith(runDownload()));
+        .thenCompose(
+            _ -> StageEvent.start("download", principal.subject()).finishWith(runDownload()));
   }
 
   private CompletableFuture<Void> prepareDownload(NamedValues values, ByteString signedCursor) {

@@ -100,7 +100,10 @@ final class Fleet {
    * returns the processes' CPU seconds.
    */
   double runStorm(
-      int stormIndex, int delayMillis, Consumer<SyncTiming> replyConsumer, Consumer<DeviceOutcome> outcomeConsumer)
+      int stormIndex,
+      int delayMillis,
+      Consumer<SyncTiming> replyConsumer,
+      Consumer<DeviceOutcome> outcomeConsumer)
       throws InterruptedException {
     return runPhase(
         _ -> new Message.StartStorm(stormIndex, delayMillis),

@@ -1,12 +1,12 @@
 package io.nomadtree.simulator.fleet;
 
-import io.nomadtree.simulator.plan.StormPlan;
 import io.nomadtree.simulator.control.ControlChannel;
 import io.nomadtree.simulator.control.Message;
 import io.nomadtree.simulator.device.Auditor;
 import io.nomadtree.simulator.device.DeviceFactory;
 import io.nomadtree.simulator.device.Parallel;
 import io.nomadtree.simulator.plan.Region;
+import io.nomadtree.simulator.plan.StormPlan;
 import io.nomadtree.simulator.wholesale.BackOffice;
 import io.nomadtree.simulator.wholesale.OfficeRound;
 import io.nomadtree.simulator.wholesale.Templates;

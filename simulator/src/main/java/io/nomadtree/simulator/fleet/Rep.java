@@ -1,6 +1,5 @@
 package io.nomadtree.simulator.fleet;
 
-import io.nomadtree.simulator.plan.StormPlan;
 import io.nomadtree.client.store.DeviceStore;
 import io.nomadtree.client.sync.SyncResult;
 import io.nomadtree.core.NomadtreeException;
@@ -12,6 +11,7 @@ import io.nomadtree.simulator.device.SimulatedDevice;
 import io.nomadtree.simulator.device.SimulatedLink;
 import io.nomadtree.simulator.plan.DeviceProfile;
 import io.nomadtree.simulator.plan.RandomStream;
+import io.nomadtree.simulator.plan.StormPlan;
 import io.nomadtree.simulator.report.DeviceOutcome;
 import io.nomadtree.simulator.report.SyncTiming;
 import io.nomadtree.simulator.store.CompactStore;
@@ -157,9 +157,7 @@ final class Rep implements AutoCloseable {
             devices.createConnection(),
             profile.link(),
             RandomStream.LINK.createRandom(workload.seed(), profile.index()));
-    SimulatedDevice device =
-        devices.openDevice(
-            name, layout.getRepPrincipal(profile), store, link);
+    SimulatedDevice device = devices.openDevice(name, layout.getRepPrincipal(profile), store, link);
     device.getSdk().subscribe(layout.getRepSubscriptions(profile));
     return new Tablet(store, link, device);
   }

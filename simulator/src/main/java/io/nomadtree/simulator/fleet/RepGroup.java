@@ -1,6 +1,5 @@
 package io.nomadtree.simulator.fleet;
 
-import io.nomadtree.simulator.plan.StormPlan;
 import io.nomadtree.client.store.DeviceStore;
 import io.nomadtree.client.store.SqliteStore;
 import io.nomadtree.simulator.control.ControlChannel;
@@ -9,6 +8,7 @@ import io.nomadtree.simulator.device.DeviceFactory;
 import io.nomadtree.simulator.device.Parallel;
 import io.nomadtree.simulator.plan.DeviceProfile;
 import io.nomadtree.simulator.plan.FleetPlan;
+import io.nomadtree.simulator.plan.StormPlan;
 import io.nomadtree.simulator.wholesale.SalesModel;
 import io.nomadtree.simulator.wholesale.Templates;
 import io.nomadtree.simulator.workload.Workload;
@@ -86,7 +86,9 @@ final class RepGroup implements AutoCloseable {
     Parallel.forEach(allReps, CONCURRENT_MORNING_SYNC_COUNT, Rep::goOffline);
   }
 
-  /** Fills the outboxes of the devices in {@code next}, and creates those that have never synced. */
+  /**
+   * Fills the outboxes of the devices in {@code next}, and creates those that have never synced.
+   */
   void prepareStorm(StormPlan next) throws InterruptedException {
     storm = next;
     stormProfiles = next.listProfiles(processIndex);
@@ -119,7 +121,8 @@ final class RepGroup implements AutoCloseable {
   void applyReplies(ControlChannel coordinator) throws InterruptedException {
     Parallel.forEach(
         stormProfiles.stream()
-            .filter(profile -> reps.get(profile.index()) instanceof Rep rep && rep.hasDeferredReply())
+            .filter(
+                profile -> reps.get(profile.index()) instanceof Rep rep && rep.hasDeferredReply())
             .toList(),
         Runtime.getRuntime().availableProcessors(),
         profile -> finishStorm(profile, coordinator));

@@ -1,17 +1,17 @@
 package io.nomadtree.simulator.fleet;
 
-import io.nomadtree.simulator.report.UploadSummary;
-import io.nomadtree.simulator.plan.StormPlan;
 import io.nomadtree.simulator.checker.CheckResult;
 import io.nomadtree.simulator.checker.HistoryFile;
 import io.nomadtree.simulator.checker.PartitionedChecker;
 import io.nomadtree.simulator.device.Auditor;
 import io.nomadtree.simulator.device.DeviceFactory;
 import io.nomadtree.simulator.device.Parallel;
+import io.nomadtree.simulator.plan.StormPlan;
 import io.nomadtree.simulator.report.Report;
 import io.nomadtree.simulator.report.StormAnalysis;
 import io.nomadtree.simulator.report.StormResult;
 import io.nomadtree.simulator.report.SyncLog;
+import io.nomadtree.simulator.report.UploadSummary;
 import io.nomadtree.simulator.wholesale.OfficeCounts;
 import io.nomadtree.simulator.wholesale.OfficeRound;
 import io.nomadtree.simulator.wholesale.PriceOffice;
@@ -105,8 +105,7 @@ public final class Simulation {
       Report.Traffic traffic =
           analysis.measureTraffic(
               getShardId,
-              step ->
-                  office.getRepricedShare(Math.max(step, firstMissedRound), endRound));
+              step -> office.getRepricedShare(Math.max(step, firstMissedRound), endRound));
 
       progress.startPhase("check", "replaying the history on the model");
       List<Path> historyFiles = new ArrayList<>(fleet.fetchHistories(workspace));

@@ -1,10 +1,9 @@
 package io.nomadtree.simulator.fleet;
 
-import io.nomadtree.simulator.plan.StormPlan;
 import io.nomadtree.server.cluster.LocalCluster;
 import io.nomadtree.simulator.device.DeviceFactory;
 import io.nomadtree.simulator.device.Parallel;
-import io.nomadtree.simulator.plan.FleetPlan;
+import io.nomadtree.simulator.plan.StormPlan;
 import io.nomadtree.simulator.report.DeviceOutcome;
 import io.nomadtree.simulator.report.InjectedFault;
 import io.nomadtree.simulator.report.Interval;
@@ -26,7 +25,6 @@ import java.util.Locale;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.stream.IntStream;
 
 /** The measured phase: the fleet reconnects while the back office works and nodes fail. */
 final class Storm {
@@ -46,7 +44,12 @@ final class Storm {
   private long startNanos;
   private double deviceCpuSeconds;
 
-  Storm(StormPlan plan, Testbed testbed, DeviceFactory devices, Progress progress, StormObserver observer) {
+  Storm(
+      StormPlan plan,
+      Testbed testbed,
+      DeviceFactory devices,
+      Progress progress,
+      StormObserver observer) {
     this.observer = observer;
     this.plan = plan;
     workload = plan.workload();
@@ -97,7 +100,8 @@ final class Storm {
   }
 
   private void runFleet(Fleet fleet) throws InterruptedException {
-    deviceCpuSeconds = fleet.runStorm(plan.index(), START_DELAY_MILLIS, this::countReply, outcomes::add);
+    deviceCpuSeconds =
+        fleet.runStorm(plan.index(), START_DELAY_MILLIS, this::countReply, outcomes::add);
     drained.countDown();
   }
 
@@ -107,8 +111,8 @@ final class Storm {
   }
 
   /** Runs each round of the storm when it is due. {@code startNanos} is from System.nanoTime. */
-  static void runOfficeRounds(
-      StormPlan plan, long startNanos, Parallel.Action<OfficeRound> action) throws Exception {
+  static void runOfficeRounds(StormPlan plan, long startNanos, Parallel.Action<OfficeRound> action)
+      throws Exception {
     for (OfficeRound round : OfficeRound.listStormRounds(plan)) {
       sleepUntil(startNanos, plan.workload().storm().seconds() * round.computeStartShare());
       action.accept(round);

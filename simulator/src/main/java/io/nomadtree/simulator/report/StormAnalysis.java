@@ -84,7 +84,8 @@ public final class StormAnalysis {
         Backlog.measure(syncs.stream().map(Sync::getWait).toList(), workload.storm().seconds()));
   }
 
-  private List<String> listFailures(List<StormAnalysis> earlierStorms, CheckResult check, Report.Audit audit) {
+  private List<String> listFailures(
+      List<StormAnalysis> earlierStorms, CheckResult check, Report.Audit audit) {
     List<String> failures = new ArrayList<>();
     if (!check.isPassed()) {
       failures.add(

@@ -38,7 +38,8 @@ public final class SyncLog {
                   timing.verdictWaitMicros(),
                   timing.requestCount(),
                   outcome.error().isEmpty(),
- timing.uploadByteCount(), timing.downloadByteCount())
+                  timing.uploadByteCount(),
+                  timing.downloadByteCount())
               .map(String::valueOf)
               .collect(Collectors.joining(",")));
     }

@@ -1,8 +1,8 @@
 package io.nomadtree.simulator.wholesale;
 
-import io.nomadtree.simulator.plan.StormPlan;
 import io.nomadtree.simulator.plan.Distribution;
 import io.nomadtree.simulator.plan.RandomStream;
+import io.nomadtree.simulator.plan.StormPlan;
 import io.nomadtree.simulator.workload.BackOfficeSettings.Activity;
 import io.nomadtree.simulator.workload.Workload;
 import java.util.ArrayList;
@@ -37,7 +37,8 @@ public record OfficeRound(String period, Activity activity, int index, int count
         Math.max(MIN_STORM_ROUND_COUNT, workload.storm().seconds() / SECONDS_PER_STORM_ROUND);
     List<OfficeRound> rounds = new ArrayList<>();
     for (int index = 0; index < count; index++) {
-      rounds.add(new OfficeRound(storm.qualifyName("storm"), workload.backOffice().storm(), index, count));
+      rounds.add(
+          new OfficeRound(storm.qualifyName("storm"), workload.backOffice().storm(), index, count));
     }
     if (storm.isLast() && !workload.backOffice().midStorm().equals(Activity.NONE)) {
       rounds.add(count / 2, new OfficeRound("midStorm", workload.backOffice().midStorm(), 0, 1));

@@ -53,8 +53,17 @@ public record StormSettings(
   /** Returns the settings of {@code earlier}, which has neither faults nor readers. */
   public StormSettings deriveSettings(EarlierStorm earlier) {
     return new StormSettings(
-        earlier.seconds(), arrivalCurve, maxConcurrentSyncCount, defersReplies, hasFeedConsumer,
-        syncTimeoutSeconds, morningCount, List.of(), List.of(), List.of(), pastReadShare);
+        earlier.seconds(),
+        arrivalCurve,
+        maxConcurrentSyncCount,
+        defersReplies,
+        hasFeedConsumer,
+        syncTimeoutSeconds,
+        morningCount,
+        List.of(),
+        List.of(),
+        List.of(),
+        pastReadShare);
   }
 
   /** Returns whether the fleet has synced between the history and the storm. */
