@@ -68,7 +68,13 @@ export class AttachmentTransfer {
         if (isTooLarge && sizer.tryLowerLimit(byteCount)) {
           return undefined;
         }
-        throw recordFailure(sizer, error);
+        // After an answer, a part that takes long and fails is no sign of an overloaded node.
+        throw recordFailure(
+          sizer,
+          error instanceof LinkError && knownOffset !== undefined
+            ? new LinkError(error.message, { isTimeout: error.isTimeout })
+            : error,
+        );
       }
     };
     const result = await failover.run(sendPart, { timeoutMillis: Infinity, signal });

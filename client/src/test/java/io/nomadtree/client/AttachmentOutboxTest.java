@@ -102,11 +102,13 @@ class AttachmentOutboxTest extends DeviceTestBase {
 
   @Test
   void makesProgressOnALinkThatBreaksAfterAFewKilobytes() {
+    AtomicInteger failureCount = new AtomicInteger();
     commit(attachPhoto());
     server.responder =
         request -> {
           server.nowMillis += 1000;
           if (request.getSerializedSize() > 6000) {
+            failureCount.incrementAndGet();
             throw new IOException("the link has dropped");
           }
           return receivePart(request);
@@ -118,6 +120,7 @@ class AttachmentOutboxTest extends DeviceTestBase {
 
     assertThat(device.uploadAttachments(TIMEOUT).pendingCount()).isZero();
     assertThat(received.toByteArray()).isEqualTo(photo);
+    assertThat(failureCount.get()).isLessThan(requestCount.get() / 4);
   }
 
   @Test

@@ -11,7 +11,11 @@ final class PartSizer {
   private static final long FAST_MILLIS = 500;
   private static final long TARGET_MILLIS = 2000;
 
+  /** After a failure, the size grows only after this many parts. */
+  private static final int RECOVERY_PART_COUNT = 8;
+
   private int maxBytes;
+  private int remainingRecoveryCount;
   private int partBytes = INITIAL_BYTES;
 
   PartSizer(int maxBytes) {
@@ -25,6 +29,8 @@ final class PartSizer {
   synchronized void recordSuccess(int byteCount, long elapsedMillis) {
     if (elapsedMillis > 2 * TARGET_MILLIS) {
       setPartBytes(partBytes / 2);
+    } else if (remainingRecoveryCount > 0) {
+      remainingRecoveryCount--;
     } else if (byteCount >= partBytes && elapsedMillis < TARGET_MILLIS) {
       setPartBytes(partBytes * (elapsedMillis < FAST_MILLIS ? 4 : 2));
     }
@@ -32,6 +38,7 @@ final class PartSizer {
 
   synchronized void recordFailure() {
     setPartBytes(partBytes / 4);
+    remainingRecoveryCount = RECOVERY_PART_COUNT;
   }
 
   /** For a proxy that has rejected {@code byteCount}. Returns false if no part can be smaller. */

@@ -16,6 +16,7 @@ import io.nomadtree.server.cluster.LocalClusterOptions;
 import io.nomadtree.server.json.Json;
 import io.nomadtree.server.objectstore.ObjectStoreLocation;
 import io.nomadtree.server.objectstore.S3Server;
+import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;
@@ -130,6 +131,7 @@ class ArchiveCommandTest extends RestoreTestBase {
       waitUntil("the first cut", () -> progress.toString().contains("has the archive up to"));
       insertNode("during");
       insertNode("last");
+      Path photo = attachFile("last");
 
       String output =
           runCommand("cluster", "promote", archive, "--cluster", standbyDirectory).assertSuccess();
@@ -139,6 +141,7 @@ class ArchiveCommandTest extends RestoreTestBase {
       assertThat(tree.at("/node/children").findValuesAsText("name"))
           .containsExactly("before", "during", "last");
       assertThat(follower.get()).isZero();
+      assertAttached("last", photo, standbyDirectory);
     } finally {
       threads.shutdownNow();
     }
@@ -151,6 +154,7 @@ class ArchiveCommandTest extends RestoreTestBase {
       startCluster(LAYOUT, ClusterOrigin.EMPTY.withArchive(archive));
       for (String name : List.of("first", "second")) {
         insertNode(name);
+        Path photo = attachFile(name);
         cluster.killNode(1);
         cluster.close();
         startCluster(LAYOUT, new ClusterOrigin(true, clusterDirectory, archive));
@@ -165,10 +169,26 @@ class ArchiveCommandTest extends RestoreTestBase {
                 "--cluster",
                 clusterDirectory)
             .assertSuccess();
+        assertAttached(name, photo, clusterDirectory);
       }
 
       assertThat(listNames()).containsExactly("first", "second");
     }
+  }
+
+  /** The file has several parts. */
+  private Path attachFile(String name) throws IOException {
+    Path file = Files.writeString(directory.resolve(name + ".jpg"), name.repeat(100_000));
+    runCommand("attachments", "put", "/" + name, "photo", file, "--cluster", clusterDirectory)
+        .assertSuccess();
+    return file;
+  }
+
+  private void assertAttached(String name, Path expected, Path targetDirectory) {
+    Path copy = directory.resolve("copy.jpg");
+    runCommand("attachments", "get", "/" + name, "photo", "-o", copy, "--cluster", targetDirectory)
+        .assertSuccess();
+    assertThat(copy).hasSameBinaryContentAs(expected);
   }
 
   /** Repeats the request until the archive has its commit, and returns the reply. */

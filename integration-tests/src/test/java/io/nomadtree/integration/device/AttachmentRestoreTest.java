@@ -67,6 +67,18 @@ class AttachmentRestoreTest extends RestoreTestBase {
     assertThat(damaged.exitCode()).isOne();
   }
 
+  @Test
+  void setsNoValueOnAClusterWithoutArchive() throws IOException {
+    hasArchive = false;
+    startCluster(createLayout(1, 1), ClusterOrigin.EMPTY);
+
+    CommandResult.runCommand(
+            "attachments", "put", "/", "photo", writeFile("photo"), "--cluster", clusterDirectory)
+        .assertFailure(1, "this node has no archive");
+
+    assertThat(runCommand("tree", "/")).doesNotContain("photo");
+  }
+
   private static String formatLine(String field) {
     return "the content of " + field;
   }

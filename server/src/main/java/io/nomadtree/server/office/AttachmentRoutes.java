@@ -97,12 +97,22 @@ public final class AttachmentRoutes {
             (principal, query, body, _) -> uploadBody(principal, query, body)));
   }
 
-  /** Adds the values of the {@code attach} operations of {@code request} to its {@code verdict}. */
-  static ObjectNode addValues(ClusterAccess cluster, Arguments request, ObjectNode verdict) {
+  /**
+   * Runs {@code transaction}, and adds the values of its {@code attach} operations to the verdict.
+   */
+  static ObjectNode transact(
+      ClusterAccess cluster,
+      Arguments request,
+      boolean hasArchive,
+      Supplier<ObjectNode> transaction) {
     List<Boolean> isAttachByIndex =
         request.getList("operations").stream()
             .map(operation -> operation.path("op").asText().equals("attach"))
             .toList();
+    if (isAttachByIndex.contains(true) && !hasArchive) {
+      throw createNoArchiveError();
+    }
+    ObjectNode verdict = transaction.get();
     if (isAttachByIndex.contains(true)) {
       ArrayNode values = verdict.putArray("attachments");
       StoredTransaction stored =
@@ -238,10 +248,14 @@ public final class AttachmentRoutes {
 
   private Services getServices() {
     if (services == null) {
-      throw new NomadtreeException(
-          ErrorCode.UNSUPPORTED_VERSION,
-          "attachments are stored in the archive's location, and this node has no archive; run cluster set-archive");
+      throw createNoArchiveError();
     }
     return services;
+  }
+
+  private static NomadtreeException createNoArchiveError() {
+    return new NomadtreeException(
+        ErrorCode.UNSUPPORTED_VERSION,
+        "attachments are stored in the archive's location, and this node has no archive; run cluster set-archive");
   }
 }

@@ -44,10 +44,13 @@ public final class BackOffice {
         createEndpoint(
             "POST /v1/transact",
             (cluster, request) ->
-                AttachmentRoutes.addValues(
+                AttachmentRoutes.transact(
                     cluster,
                     request,
-                    OnlineTransaction.transact(cluster, request, idempotencyKeys, archiveGate))),
+                    archiveGate.hasArchive(),
+                    () ->
+                        OnlineTransaction.transact(
+                            cluster, request, idempotencyKeys, archiveGate))),
         createEndpoint("GET /v1/tree", TreeRequests::readTree),
         createEndpoint("GET /v1/nodes", TreeRequests::readNodes),
         createEndpoint("GET /v1/history", TreeRequests::readHistory),
