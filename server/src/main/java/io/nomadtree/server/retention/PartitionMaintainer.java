@@ -20,7 +20,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Logs the entries of {@link PartitionCompactor}s, one at a time: for the partitions that are due,
- * for those that have been dirty for a minute, and for a {@link TreePruner}. Confined to the
+ * for those that have been dirty for long, and for a {@link TreePruner}. Confined to the
  * shard's scheduler.
  */
 public final class PartitionMaintainer {
@@ -29,8 +29,14 @@ public final class PartitionMaintainer {
   /** The partitions that become due within this time share an entry. */
   private static final long BATCH_DELAY_MILLIS = 50;
 
-  /** A busy partition stores one head in this time, and a new leader reads the later records. */
+  /** A partition stores one head in this time, and a new leader reads the later records. */
   private static final long DIRTY_LIFETIME = Timestamps.fromDurationMillis(60_000);
+
+  /** The heads of a sync are larger than its records, so they wait for the end of a morning's peak. */
+  private static final long BUSY_DIRTY_LIFETIME = Timestamps.fromDurationMillis(900_000);
+
+  /** About one sync a second. */
+  private static final long MAX_QUIET_RECORDS_PER_SECOND = 50;
 
   private static final long POLL_INTERVAL_MILLIS = 5000;
 
@@ -44,12 +50,20 @@ public final class PartitionMaintainer {
   private boolean isCompacting;
   private boolean isPollScheduled;
   private volatile long horizon;
+  
+  /** A new leader assumes so until it has measured the rate. */
+  private boolean isBusy = true;
+
+  private long sampleMillis;
+  private long sampledRecordCount;
 
   public PartitionMaintainer(Leadership leadership, ReadGate gate) {
     this.leadership = leadership;
     this.gate = gate;
     state = leadership.getState();
     dirtyPartitions = state.getTree().getDirtyPartitions();
+    sampleMillis = leadership.getEnvironment().getMonotonicMillis();
+    sampledRecordCount = dirtyPartitions.getAdditionCount();
     dirtyPartitions.setListener(() -> leadership.execute(this::startIfDue));
     leadership.execute(this::startIfDue);
   }
@@ -107,7 +121,18 @@ public final class PartitionMaintainer {
 
   /** The pruner reads stored heads, so those must have the expired records. */
   private long getDueTimestamp() {
-    return Math.max(getCurrentTimestamp() - DIRTY_LIFETIME, horizon);
+    updateRate();
+    return Math.max(getCurrentTimestamp() - (isBusy ? BUSY_DIRTY_LIFETIME : DIRTY_LIFETIME), horizon);
+  }
+
+  private void updateRate() {
+    long elapsedMillis = leadership.getEnvironment().getMonotonicMillis() - sampleMillis;
+    if (elapsedMillis >= POLL_INTERVAL_MILLIS) {
+      long recordCount = dirtyPartitions.getAdditionCount() - sampledRecordCount;
+      isBusy = 1000 * recordCount > MAX_QUIET_RECORDS_PER_SECOND * elapsedMillis;
+      sampleMillis += elapsedMillis;
+      sampledRecordCount += recordCount;
+    }
   }
 
   private void compactDirtyPartitions() {

@@ -41,9 +41,13 @@ public final class DirtyPartitions {
 
   private final SequencedMap<Long, Task> dueTasks = new LinkedHashMap<>();
   private @Nullable Runnable listener;
+  private long additionCount;
 
-  /** Replaces the content with the markers in {@code store}, which has {@code batchNumber}. */
-  synchronized void load(KeyValueStore store, long batchNumber) {
+  /**
+   * Replaces the content with the markers in {@code store}, which has {@code batchNumber}. They
+   * count as dirty since {@code timestamp}.
+   */
+  synchronized void load(KeyValueStore store, long batchNumber, long timestamp) {
     statesByKey.clear();
     dueTasks.clear();
     byte[] prefix = KeySpace.DIRTY_MARKERS.getPrefix();
@@ -51,7 +55,8 @@ public final class DirtyPartitions {
       for (cursor.seek(prefix); cursor.isWithin(prefix); cursor.next()) {
         State state = new State();
         state.lastBatchNumber = batchNumber;
-        state.hasMarker = true;
+state.timestamp = timestamp;
+state.hasMarker = true;
         statesByKey.put(TreeKeys.getPlacementKey(cursor.getKey()), state);
       }
     }
@@ -65,6 +70,11 @@ public final class DirtyPartitions {
   public synchronized void setListener(@Nullable Runnable listener) {
     this.listener = listener;
     dueTasks.clear();
+  }
+
+  /** Returns how many records have been written so far. */
+  public synchronized long getAdditionCount() {
+    return additionCount;
   }
 
   public synchronized boolean isEmpty() {
@@ -103,9 +113,10 @@ public final class DirtyPartitions {
   }
 
   synchronized void add(long placementKey, long timestamp, long batchNumber, WriteBatch batch) {
+    additionCount++;
     State state = statesByKey.get(placementKey);
     if (state == null) {
-      if (statesByKey.isEmpty()) {
+ if (statesByKey.isEmpty()) {
         notifyListener();
       }
       state = new State();

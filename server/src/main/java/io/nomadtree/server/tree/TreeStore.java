@@ -49,21 +49,19 @@ public final class TreeStore {
    * @param clock at least every commit timestamp in {@code store}
    */
   public TreeStore(KeyValueStore store, long clock, TreeCaches caches) {
-    this(store, clock, caches, new DirtyPartitions(), LegacyConverter.readState(store));
+    this(store, clock, clock, caches, new DirtyPartitions(), LegacyConverter.readState(store));
   }
 
   private TreeStore(
       KeyValueStore store,
-      long clock,
-      TreeCaches caches,
-      DirtyPartitions dirtyPartitions,
+      long clock, long dirtySince, TreeCaches caches, DirtyPartitions dirtyPartitions,
       @Nullable LayoutState layout) {
     this.store = store;
     this.dirtyPartitions = dirtyPartitions;
     legacyApplier = layout == null ? new LegacyApplier(store) : null;
     needsMigration = layout == null || !layout.getIsConverted();
     batches = new BatchCounter(store);
-    dirtyPartitions.load(store, batches.getStartedNumber());
+    dirtyPartitions.load(store, batches.getStartedNumber(), dirtySince);
     changeFilter = new ChangeFilter(store, clock, caches.getTableSizeShift());
     recentChanges = new RecentChanges(batches.getStartedNumber());
     cache = new PartitionCache(store, batches, dirtyPartitions, caches, changeFilter);
@@ -76,7 +74,7 @@ public final class TreeStore {
 
   /** As {@link #reopen(long)}, while a batch stores {@code layout}. */
   public TreeStore reopen(long clock, @Nullable LayoutState layout) {
-    return new TreeStore(store, clock, cache.caches, dirtyPartitions, layout);
+    return new TreeStore(store, clock, /* dirtySince= */ 0, cache.caches, dirtyPartitions, layout);
   }
 
   /** Returns whether a {@link LegacyConverter} has to finish before any read. Thread-safe. */
