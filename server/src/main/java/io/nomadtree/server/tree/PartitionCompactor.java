@@ -165,6 +165,9 @@ public final class PartitionCompactor {
       updater.fold(finalThrough);
     } else if (mayPrune && isSweepDue(head) && head.hasSummary()) {
       updater.sweep();
+    } else if (head.getSummary().getTailBytes() >= limits.getIdleTailBytes()) {
+      // A cold read of one edge or version would load the whole tail.
+      updater.fold(finalThrough);
     }
     if (update.getChangesIndex()
         && (!head.hasSummary()

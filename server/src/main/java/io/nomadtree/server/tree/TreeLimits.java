@@ -22,6 +22,11 @@ record TreeLimits(int tailBytes, int maxRowBytes) {
     return byteCount >= tailBytes || recordCount >= Math.max(4, tailBytes / TYPICAL_RECORD_BYTES);
   }
 
+  /** Returns the size from which a tail is folded whenever its head is stored. */
+  int getIdleTailBytes() {
+    return Math.max(MIN_TAIL_BYTES, tailBytes / 16);
+  }
+
   /**
    * Returns how many bytes of records one log entry folds or prunes, unless one commit has more.
    */
