@@ -1,5 +1,7 @@
 package io.nomadtree.core.codec;
 
+import com.google.protobuf.MessageLite;
+import java.util.Arrays;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
@@ -94,11 +96,6 @@ final class CanonicalInput {
     require(position == limit);
   }
 
-  /** Throws unless {@code length} bytes lie between {@code start} and the position. */
-  void requireLength(int start, int length) {
-    require(position - start == length);
-  }
-
   /** Skips the content after an accepted tag, and returns its start. It ends at the position. */
   int skipContent() {
     int length = readLength();
@@ -139,10 +136,13 @@ final class CanonicalInput {
         : new String(bytes, start, position - start, StandardCharsets.UTF_8);
   }
 
-  /** Parses the bytes from {@code start} to the position, in any encoding. */
-  <T> T parseMessage(Parser<T> parser, int start) {
+  /** Parses the bytes from {@code start} to the position. */
+  <T extends MessageLite> T parseMessage(Parser<T> parser, int start) {
     try {
-      return parser.parseFrom(bytes, start, position - start);
+      T message = parser.parseFrom(bytes, start, position - start);
+      byte[] canonical = message.toByteArray();
+      require(Arrays.equals(canonical, 0, canonical.length, bytes, start, position));
+      return message;
     } catch (InvalidProtocolBufferException e) {
       throw new NotCanonicalException();
     }

@@ -132,8 +132,9 @@ final class DecisionEncoder {
       StoredTransaction.Builder stored =
           StoredTransaction.newBuilder()
               .setTransaction(outcome.queued().transaction().serialized())
-              .setVerdict(outcome.verdict())
-              .setAuthor(context.request().getSubject())
+              .setIsCanonical(outcome.queued().transaction().isCanonical())
+.setVerdict(outcome.verdict())
+.setAuthor(context.request().getSubject())
               .setFirstAuthor(
                   outcome.author().equals(context.request().getSubject()) ? "" : outcome.author())
               .setUsedRecordedGrants(outcome.usedRecordedGrants())

@@ -1,5 +1,6 @@
 package io.nomadtree.server.shard;
 
+import io.nomadtree.core.codec.WireReader;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.WireFormat;
@@ -53,6 +54,20 @@ public final class TransactionHeads {
     int[] count = {0};
     visitFields(stored.getTransaction(), (tag, _, _) -> count[0] += tag == OPERATION_TAG ? 1 : 0);
     return count[0];
+  }
+
+  /** Returns whether a transaction in the canonical encoding has a delete or a merge. */
+  static boolean hasEnding(ByteString canonical) {
+    for (WireReader item = WireReader.of(canonical);
+        item.findField(Transaction.OPERATIONS_FIELD_NUMBER); ) {
+      WireReader operation = item.openMessage();
+      if (operation.nextField()
+          && (operation.getNumber() == Operation.DELETE_FIELD_NUMBER
+              || operation.getNumber() == Operation.MERGE_FIELD_NUMBER)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private static boolean isResolve(ByteString field) {

@@ -81,20 +81,23 @@ public final class TransactionStore {
     if (!stored.getContentHash().isEmpty()) {
       return stored;
     }
-    Transaction transaction = parseTransaction(stored);
-    StoredTransaction.Builder pruned = stored.toBuilder();
+    // Parsing all operations would be most of the cost of pruning.
+    ByteString canonical =
+        stored.getIsCanonical() ? stored.getTransaction() : parseTransaction(stored).toByteString();
+    Transaction transaction = TransactionHeads.parseHead(stored);
+    StoredTransaction.Builder pruned = stored.toBuilder().clearIsCanonical();
     TransactionId oldestAttempt = Resolutions.getOldestAttempt(transaction);
     if (!oldestAttempt.equals(Resolutions.getFirstAttempt(transaction))) {
       pruned.setOldestAttempt(oldestAttempt);
     }
     return pruned
         .setTransaction(transaction.toBuilder().clearOperations().build().toByteString())
-        .setContentHash(computeHash(transaction))
-        .setHasEnding(Operations.hasEnding(transaction))
+        .setContentHash(computeHash(canonical))
+.setHasEnding(stored.getIsCanonical() ? TransactionHeads.hasEnding(canonical) : Operations.hasEnding(parseTransaction(stored)))
         .addAllCreatedNodes(
             transaction.getMetadata().getRequestHash().isEmpty()
                 ? List.of()
-                : listCreatedNodes(transaction, stored.getVerdict()))
+                : listCreatedNodes(parseTransaction(stored), stored.getVerdict()))
         .build();
   }
 
@@ -112,7 +115,7 @@ public final class TransactionStore {
     return stored.getContentHash().isEmpty()
         ? TransactionHeads.countOperations(stored) == transaction.getOperationsCount()
             && parseTransaction(stored).equals(transaction)
-        : stored.getContentHash().equals(computeHash(transaction));
+        : stored.getContentHash().equals(computeHash(transaction.toByteString()));
   }
 
   public static Transaction parseTransaction(StoredTransaction stored) {
@@ -126,9 +129,8 @@ public final class TransactionStore {
     return Messages.parse(Transaction.parser(), envelope.toByteArray());
   }
 
-  private static ByteString computeHash(Transaction transaction) {
-    return ByteString.copyFrom(
-        Hashes.createSha256().digest(transaction.toByteArray()), 0, HASH_BYTES);
+  private static ByteString computeHash(ByteString canonicalTransaction) {
+    return ByteString.copyFrom(Hashes.createSha256().digest(canonicalTransaction.toByteArray()), 0, HASH_BYTES);
   }
 
   /** Returns null if the transaction has no verdict. It does not read the chunk. */
