@@ -183,6 +183,10 @@ class MemoryBudgetScriptTest {
               .setName("text-" + index)
               .addFields(
                   Field.newBuilder().setName("text").setValue(Values.ofText(createRandomText())));
+      if (index % SHARD_COUNT == 0) {
+        // With its record on its home shard, the text would be in the archive only once.
+        insert.setPlacementKey(-1);
+      }
       Transaction transaction =
           Transaction.newBuilder()
               .setId(TransactionIds.create(homeKey, index + 1))
