@@ -42,6 +42,13 @@ final class ScenarioRun {
     driver.warmUp();
   }
 
+  /** Runs syncs until a node has stored {@code byteCount}, without its log. */
+  void fillStores(long byteCount) throws IOException, ExecutionException, InterruptedException {
+    while (IntervalReporter.measureStoredBytes(cluster) < byteCount) {
+      driver.runUnmeasured(/* seconds= */ 5);
+    }
+  }
+
   /** Runs the measured phase, and returns its figures as {@code name=value} pairs. */
   String measure(LoadDriver.Listener onEnd) throws Exception {
     Counters start = readCounters();

@@ -18,6 +18,7 @@ public final class SoakBenchmark {
     ScenarioProperties properties = new ScenarioProperties(arguments[1]);
     Scenario scenario = Scenario.take(properties);
     int intervalSeconds = properties.takeInteger("interval", 60, 0);
+    long minStoredBytes = (long) properties.takeInteger("min_stored_mib", 0, 0) << 20;
     properties.checkAllTaken();
     Path directory = Path.of(arguments[0]);
     LocalCluster cluster = LocalCluster.open(directory);
@@ -31,11 +32,14 @@ public final class SoakBenchmark {
     Fleet fleet = new Fleet(cluster, directory, layout, loader.registerDevices());
     ScenarioRun run = new ScenarioRun(cluster, fleet, scenario);
     run.warmUp();
+    run.fillStores(minStoredBytes);
     Progress.report("measuring");
     String result;
-    try (IntervalReporter _ = run.startReporter(intervalSeconds)) {
+    IntervalReporter reporter = run.startReporter(intervalSeconds);
+    try (reporter) {
       result = run.measure(() -> {});
     }
+    result += reporter.compareLastWithFirst();
     Progress.report("checking the answers of: " + result);
     // Each device's pin keeps the history of its last sync.
     run.checkAnswers(Workload.DEVICE_COUNT / 2);

@@ -34,7 +34,7 @@ public final class LoadDriver {
   private static final double OPEN_LOOP_UTILIZATION = 0.9;
   private static final Duration THREAD_START_TIME = Duration.ofMillis(200);
   static final int WARMUP_SYNC_COUNT = 3000;
-  private static final int MAX_SYNC_COUNT = 4_000_000;
+  private static final int MAX_SYNC_COUNT = 16_000_000;
 
   private final Scenario scenario;
   private final List<? extends Session> sessions;
@@ -65,6 +65,11 @@ public final class LoadDriver {
     if (scenario.connectionCounts().size() > 1) {
       connectionCount = findBestConnectionCount();
     }
+  }
+
+  /** Runs syncs that are not measured, as fast as possible. */
+  public void runUnmeasured(int seconds) throws ExecutionException, InterruptedException {
+    runClosedLoop(seconds);
   }
 
   /**
