@@ -1,14 +1,14 @@
 package io.nomadtree.bench.nomadtree;
 
-import java.time.Instant;
-import java.nio.charset.StandardCharsets;
-import java.io.InputStream;
-import java.util.ArrayList;
-import java.util.List;
 import io.nomadtree.server.cluster.LocalCluster;
 import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Queue;
@@ -70,7 +70,10 @@ final class IntervalReporter implements AutoCloseable {
     return String.format(
         Locale.ROOT,
         " compared_s=%d first_syncs_per_s=%.0f last_syncs_per_s=%.0f last_over_first=%.3f",
-        count * intervalSeconds, first, last, last / first);
+        count * intervalSeconds,
+        first,
+        last,
+        last / first);
   }
 
   private double computeRate(List<Integer> counts) {
@@ -101,7 +104,9 @@ final class IntervalReporter implements AutoCloseable {
               sorted.length / intervalSeconds,
               sorted.length == 0 ? 0 : sorted[sorted.length * 99 / 100] / 1e6,
               1000 * (cpuSeconds - previousCpuSeconds) / Math.max(1, sorted.length),
-              readResidentKibibytes() / 1024, measureStoredBytes(cluster) >> 20, describeRetainedSeconds()));
+              readResidentKibibytes() / 1024,
+              measureStoredBytes(cluster) >> 20,
+              describeRetainedSeconds()));
       previousCpuSeconds = cpuSeconds;
     } catch (IOException e) {
       Progress.report("cannot read the nodes' counters: " + e);
@@ -111,10 +116,13 @@ final class IntervalReporter implements AutoCloseable {
   /** Returns the age of a shard's horizon, which shows whether the history is pruned. */
   private String describeRetainedSeconds() throws IOException {
     String url = cluster.getUrls().getFirst() + "/metrics";
-    try (InputStream input = cluster.getClient().openConnection(url, TIMEOUT_MILLIS).getInputStream()) {
-      Matcher horizon = HORIZON_SECONDS.matcher(new String(input.readAllBytes(), StandardCharsets.UTF_8));
+    try (InputStream input =
+        cluster.getClient().openConnection(url, TIMEOUT_MILLIS).getInputStream()) {
+      Matcher horizon =
+          HORIZON_SECONDS.matcher(new String(input.readAllBytes(), StandardCharsets.UTF_8));
       return horizon.find()
-          ? Long.toString(Instant.now().getEpochSecond() - (long) Double.parseDouble(horizon.group(1)))
+          ? Long.toString(
+              Instant.now().getEpochSecond() - (long) Double.parseDouble(horizon.group(1)))
           : "all";
     }
   }

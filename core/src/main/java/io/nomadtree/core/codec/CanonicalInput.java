@@ -1,13 +1,13 @@
 package io.nomadtree.core.codec;
 
-import com.google.protobuf.MessageLite;
-import java.util.Arrays;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import com.google.protobuf.UnsafeByteOperations;
 import com.google.protobuf.WireFormat;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 
 /**
  * A cursor in untrusted protobuf bytes that accepts only the canonical encoding: fields in

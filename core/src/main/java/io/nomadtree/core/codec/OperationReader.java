@@ -123,7 +123,7 @@ final class OperationReader {
     input.readBooleanField(Operation.IS_REPLAYED_FIELD_NUMBER);
     input.requireEnd();
     Operation operation = input.parseMessage(KNOWN_FIELDS_PARSER, start);
-    
+
     report(StructuralFormats.checkOperation(operation));
     return new DecodedOperation.Other(operation);
   }

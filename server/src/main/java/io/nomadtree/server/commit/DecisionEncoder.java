@@ -133,8 +133,8 @@ final class DecisionEncoder {
           StoredTransaction.newBuilder()
               .setTransaction(outcome.queued().transaction().serialized())
               .setIsCanonical(outcome.queued().transaction().isCanonical())
-.setVerdict(outcome.verdict())
-.setAuthor(context.request().getSubject())
+              .setVerdict(outcome.verdict())
+              .setAuthor(context.request().getSubject())
               .setFirstAuthor(
                   outcome.author().equals(context.request().getSubject()) ? "" : outcome.author())
               .setUsedRecordedGrants(outcome.usedRecordedGrants())

@@ -164,6 +164,15 @@ public final class NodeMetrics {
         .register(registry);
   }
 
+  /** As {@link #addGauge}, for a value that only grows. */
+  public void addCounter(String name, String help, DoubleSupplier value) {
+    CounterWithCallback.builder()
+        .name(name)
+        .help(help)
+        .callback(callback -> callback.call(value.getAsDouble()))
+        .register(registry);
+  }
+
   /** Exports {@code value}, which each scrape reads on any thread. */
   public void addGauge(String name, String help, DoubleSupplier value) {
     GaugeWithCallback.builder()

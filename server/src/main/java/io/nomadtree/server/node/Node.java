@@ -250,6 +250,11 @@ final class Node implements AutoCloseable {
             () -> service.getTopology().getMap().getShardsCount(),
             service.getTime(),
             configuration.dataDirectory());
+    api.getMetrics()
+        .addCounter(
+            "nomadtree_storage_block_reads",
+            "Blocks that the stores have read from their files, also through the page cache.",
+            storage::countBlockReads);
     api.getMetrics().addDegradation(replication::getLogLatencyMillis, transport::countRelayedPeers);
     api.getMetrics().addArchive(service.getArchiveGate());
     api.getMetrics().addPageCache(service.getReadServices().pages());

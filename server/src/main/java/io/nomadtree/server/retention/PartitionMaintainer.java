@@ -20,8 +20,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Logs the entries of {@link PartitionCompactor}s, one at a time: for the partitions that are due,
- * for those that have been dirty for long, and for a {@link TreePruner}. Confined to the
- * shard's scheduler.
+ * for those that have been dirty for long, and for a {@link TreePruner}. Confined to the shard's
+ * scheduler.
  */
 public final class PartitionMaintainer {
   private static final Logger LOGGER = LoggerFactory.getLogger(PartitionMaintainer.class);
@@ -32,7 +32,9 @@ public final class PartitionMaintainer {
   /** A partition stores one head in this time, and a new leader reads the later records. */
   private static final long DIRTY_LIFETIME = Timestamps.fromDurationMillis(60_000);
 
-  /** The heads of a sync are larger than its records, so they wait for the end of a morning's peak. */
+  /**
+   * The heads of a sync are larger than its records, so they wait for the end of a morning's peak.
+   */
   private static final long BUSY_DIRTY_LIFETIME = Timestamps.fromDurationMillis(900_000);
 
   /** About one sync a second. */
@@ -50,7 +52,7 @@ public final class PartitionMaintainer {
   private boolean isCompacting;
   private boolean isPollScheduled;
   private volatile long horizon;
-  
+
   /** A new leader assumes so until it has measured the rate. */
   private boolean isBusy = true;
 
@@ -122,7 +124,8 @@ public final class PartitionMaintainer {
   /** The pruner reads stored heads, so those must have the expired records. */
   private long getDueTimestamp() {
     updateRate();
-    return Math.max(getCurrentTimestamp() - (isBusy ? BUSY_DIRTY_LIFETIME : DIRTY_LIFETIME), horizon);
+    return Math.max(
+        getCurrentTimestamp() - (isBusy ? BUSY_DIRTY_LIFETIME : DIRTY_LIFETIME), horizon);
   }
 
   private void updateRate() {

@@ -1,9 +1,9 @@
 package io.nomadtree.server.shard;
 
-import io.nomadtree.core.codec.WireReader;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.WireFormat;
+import io.nomadtree.core.codec.WireReader;
 import io.nomadtree.protocol.Operation;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.server.proto.StoredTransaction;

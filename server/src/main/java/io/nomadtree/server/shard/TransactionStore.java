@@ -93,7 +93,10 @@ public final class TransactionStore {
     return pruned
         .setTransaction(transaction.toBuilder().clearOperations().build().toByteString())
         .setContentHash(computeHash(canonical))
-.setHasEnding(stored.getIsCanonical() ? TransactionHeads.hasEnding(canonical) : Operations.hasEnding(parseTransaction(stored)))
+        .setHasEnding(
+            stored.getIsCanonical()
+                ? TransactionHeads.hasEnding(canonical)
+                : Operations.hasEnding(parseTransaction(stored)))
         .addAllCreatedNodes(
             transaction.getMetadata().getRequestHash().isEmpty()
                 ? List.of()
@@ -130,7 +133,8 @@ public final class TransactionStore {
   }
 
   private static ByteString computeHash(ByteString canonicalTransaction) {
-    return ByteString.copyFrom(Hashes.createSha256().digest(canonicalTransaction.toByteArray()), 0, HASH_BYTES);
+    return ByteString.copyFrom(
+        Hashes.createSha256().digest(canonicalTransaction.toByteArray()), 0, HASH_BYTES);
   }
 
   /** Returns null if the transaction has no verdict. It does not read the chunk. */

@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -40,6 +41,7 @@ final class BufferedStore implements KeyValueStore {
   private final Object writeLock = new Object();
 
   private final Object flushLock = new Object();
+  private final AtomicLong writtenBytes = new AtomicLong();
   private volatile Version version;
   private volatile @Nullable StorageException flushFailure;
 
@@ -153,7 +155,7 @@ final class BufferedStore implements KeyValueStore {
       WriteBuffer buffer = version.getActiveBuffer();
       long previousBytes = buffer.getByteCount();
       keyFilter.addKeys(batch);
-      buffer.write(batch);
+      writtenBytes.addAndGet(buffer.write(batch));
       hasGrown = buffer.getByteCount() > previousBytes;
       if (buffer.isOverfull()) {
         budget.startFlush(this);
@@ -257,6 +259,23 @@ final class BufferedStore implements KeyValueStore {
   void releaseIdleResources() {
     closeIdleCursors();
     keyFilter.releaseIfIdle();
+  }
+
+  /** Returns the size of the keys and values that were written since the last call. */
+  long takeWrittenBytes() {
+    return writtenBytes.getAndSet(0);
+  }
+
+  /** Blocks until the sorted runs are one, or until {@link #cancelMerge}. */
+  void mergeRunsIfDue() {
+    if (files.isUsable() && files.isMergeDue(estimateUnflushedBytes())) {
+      flush();
+      files.mergeRuns();
+    }
+  }
+
+  void cancelMerge() {
+    files.cancelMerge();
   }
 
   boolean hasLoadedKeyFilter() {

@@ -138,6 +138,11 @@ public final class FileStorageEngine implements StorageEngine, AutoCloseable {
     return readProbe.getLatencyMillis();
   }
 
+  /** Returns the blocks that all stores have read from their files. */
+  public synchronized long countBlockReads() {
+    return isClosed ? 0 : tuning.countBlockReads();
+  }
+
   @Override
   public void deleteStore(String name) {
     try {

@@ -16,6 +16,7 @@ import org.rocksdb.Checkpoint;
 import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.IngestExternalFileOptions;
+import org.rocksdb.LevelMetaData;
 import org.rocksdb.Range;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
@@ -42,6 +43,11 @@ final class RocksStore {
   /** Written when corruption is found, because opening a database verifies few of its blocks. */
   private static final String CORRUPTION_FILE_NAME = "CORRUPT";
 
+  /** A merge rewrites the whole store, so it waits until the newer runs are this part of it. */
+  private static final int UNMERGED_PART_DIVISOR = 8;
+
+  private static final long MIN_UNMERGED_BYTES = 4 << 20;
+
   private final Path directory;
   private final RocksDB database;
   private final RocksTuning tuning;
@@ -51,6 +57,10 @@ final class RocksStore {
   private final Set<RocksCursor> openCursors = ConcurrentHashMap.newKeySet();
   private final AtomicBoolean isClosing = new AtomicBoolean();
   private volatile boolean isClosed;
+
+  /** Those of a running {@link #mergeRuns}. Guarded by this object. */
+  private @Nullable CompactRangeOptions mergeOptions;
+
   private volatile @Nullable CorruptionException corruption;
 
   /** Any other error. Each later call throws, so that the replica's next tick stops the node. */
@@ -159,6 +169,55 @@ final class RocksStore {
     // The manifest still lists the old files, until the next change.
     deleteRange(UNUSED_KEY, new KeyBuilder(UNUSED_KEY).addByte(0).build());
     return oldFiles;
+  }
+
+  /** Returns whether {@link #mergeRuns} would gain enough, and the disk has room for it. */
+  boolean isMergeDue(long unflushedBytes) {
+    long[] runBytes = {unflushedBytes, 0};
+    runWhileOpen(
+        () -> {
+          for (LevelMetaData level : database.getColumnFamilyMetaData().levels()) {
+            runBytes[0] += level.size();
+            runBytes[1] = level.level() > 0 && level.size() > 0 ? level.size() : runBytes[1];
+          }
+        });
+    long totalBytes = runBytes[0];
+    return totalBytes - runBytes[1]
+            >= Math.max(MIN_UNMERGED_BYTES, totalBytes / UNMERGED_PART_DIVISOR)
+        && directory.toFile().getUsableSpace() > 2 * totalBytes;
+  }
+
+  /** Merges all sorted runs into one, unless {@link #cancelMerge} or {@link #close} is called. */
+  void mergeRuns() {
+    try (CompactRangeOptions options = new CompactRangeOptions()) {
+      options.setExclusiveManualCompaction(false).setCanceled(false);
+      setMergeOptions(options);
+      try {
+        runWhileOpen(() -> compactUntilCanceled(options));
+      } finally {
+        setMergeOptions(null);
+      }
+    }
+  }
+
+  private void compactUntilCanceled(CompactRangeOptions options) throws RocksDBException {
+    try {
+      database.compactRange(database.getDefaultColumnFamily(), null, null, options);
+    } catch (RocksDBException e) {
+      if (!options.canceled() && !isClosing.get()) {
+        throw e;
+      }
+    }
+  }
+
+  private synchronized void setMergeOptions(@Nullable CompactRangeOptions options) {
+    mergeOptions = options;
+  }
+
+  synchronized void cancelMerge() {
+    if (mergeOptions != null) {
+      mergeOptions.setCanceled(true);
+    }
   }
 
   long estimateBytes(byte[] firstKey, byte[] endKey) {

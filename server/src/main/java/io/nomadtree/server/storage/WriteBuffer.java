@@ -112,7 +112,8 @@ final class WriteBuffer {
     return ((long) (head ^ Integer.MIN_VALUE) << Integer.SIZE) | address;
   }
 
-  void write(WriteBatch batch) {
+  /** Returns the size of the keys and values. */
+  long write(WriteBatch batch) {
     int[] prefixChains = new int[batch.size()];
     Arrays.setAll(prefixChains, i -> getPrefixChain(batch.getKey(i)));
     // These loads are independent, so their cache misses overlap.
@@ -120,6 +121,7 @@ final class WriteBuffer {
       int _ = heads.getAcquire(chain);
     }
     int address = lastAddress;
+    long writtenBytes = 0;
     for (int i = 0; i < batch.size(); i++) {
       byte[] key = batch.getKey(i);
       int prefixChain = prefixChains[i];
@@ -131,6 +133,7 @@ final class WriteBuffer {
               key,
               batch.getValue(i),
               batch.isNew(i));
+      writtenBytes += key.length + arena.getValueLength(address);
       heads.setRelease(prefixChain, address);
       heads.setRelease(section, address);
       sortItems.add(createSortItem(key, address));
@@ -139,6 +142,7 @@ final class WriteBuffer {
     // In steps, because each change makes the store check the budget.
     byteCount = arena.getAllocatedBytes() + SORT_BYTES_PER_RECORD * (recordCount & -4096L);
     lastAddress = address;
+    return writtenBytes;
   }
 
   /** Returns the newest put or delete of {@code key} in a complete batch, or {@code NONE}. */

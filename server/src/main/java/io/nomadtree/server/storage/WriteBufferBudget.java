@@ -28,6 +28,9 @@ final class WriteBufferBudget implements AutoCloseable {
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().daemon().name("cursor-expiry").factory());
 
+  private final IdleCompactor idleCompactor =
+      new IdleCompactor(task -> Thread.ofPlatform().daemon().name("idle-compaction").start(task));
+
   WriteBufferBudget(long maxBytes) {
     this.maxBytes = maxBytes;
     var _ =
@@ -35,6 +38,7 @@ final class WriteBufferBudget implements AutoCloseable {
             () -> {
               stores.forEach(BufferedStore::releaseIdleResources);
               slabs.clearIfIdle();
+              idleCompactor.observePeriod(stores);
             },
             CURSOR_LIFETIME_SECONDS,
             CURSOR_LIFETIME_SECONDS,

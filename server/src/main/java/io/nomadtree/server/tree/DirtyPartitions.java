@@ -55,8 +55,8 @@ public final class DirtyPartitions {
       for (cursor.seek(prefix); cursor.isWithin(prefix); cursor.next()) {
         State state = new State();
         state.lastBatchNumber = batchNumber;
-state.timestamp = timestamp;
-state.hasMarker = true;
+        state.timestamp = timestamp;
+        state.hasMarker = true;
         statesByKey.put(TreeKeys.getPlacementKey(cursor.getKey()), state);
       }
     }
@@ -116,7 +116,7 @@ state.hasMarker = true;
     additionCount++;
     State state = statesByKey.get(placementKey);
     if (state == null) {
- if (statesByKey.isEmpty()) {
+      if (statesByKey.isEmpty()) {
         notifyListener();
       }
       state = new State();

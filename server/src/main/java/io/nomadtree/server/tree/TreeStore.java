@@ -54,7 +54,10 @@ public final class TreeStore {
 
   private TreeStore(
       KeyValueStore store,
-      long clock, long dirtySince, TreeCaches caches, DirtyPartitions dirtyPartitions,
+      long clock,
+      long dirtySince,
+      TreeCaches caches,
+      DirtyPartitions dirtyPartitions,
       @Nullable LayoutState layout) {
     this.store = store;
     this.dirtyPartitions = dirtyPartitions;
