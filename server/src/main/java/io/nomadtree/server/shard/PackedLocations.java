@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * chunk        homeKey chunkTimestamp transaction...
  * transaction  nonce flags [failureTimestamp] [firstAttempt] listing... 0
- * listing      (1 + the ordinal of its index) term verdictTimestamp
+ * listing      (1 + the code of its index) term verdictTimestamp
  * </pre>
  */
 public final class PackedLocations {
@@ -24,7 +24,6 @@ public final class PackedLocations {
   private static final int HAS_FIRST_ATTEMPT = 2;
   private static final int END_OF_LISTINGS = 0;
   private static final int USUAL_TRANSACTION_BYTES = 24;
-  private static final TransactionIndex[] INDEXES = TransactionIndex.values();
 
   private final PackedWriter output;
   private final long homeKey;
@@ -56,7 +55,7 @@ public final class PackedLocations {
   }
 
   void addListing(TransactionIndex index, String term, long verdictTimestamp) {
-    output.writeInt(1 + index.ordinal());
+    output.writeInt(1 + index.getCode());
     output.writeUniqueText(term);
     output.writeLong(verdictTimestamp);
   }
@@ -94,7 +93,9 @@ public final class PackedLocations {
       }
       sink.accept(key, (flags & HAS_FIRST_ATTEMPT) == 0 ? location : values.getContentFrom(start));
       for (int code; (code = input.readInt()) != END_OF_LISTINGS; ) {
-        sink.accept(INDEXES[code - 1].getKey(input.readUniqueText(), input.readLong()), location);
+        sink.accept(
+            TransactionIndex.ofCode(code - 1).getKey(input.readUniqueText(), input.readLong()),
+            location);
       }
     }
   }

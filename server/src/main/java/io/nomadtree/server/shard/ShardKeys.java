@@ -53,7 +53,7 @@ public final class ShardKeys {
 
   private ShardKeys() {}
 
-  /** The indexes of transactions, each ordered by verdict timestamp. The ordinals are logged. */
+  /** The indexes of transactions, each ordered by verdict timestamp. */
   public enum TransactionIndex {
     ALL(0),
     AUTHOR(1),
@@ -69,6 +69,19 @@ public final class ShardKeys {
 
     TransactionIndex(int code) {
       this.code = code;
+    }
+
+    static TransactionIndex ofCode(int code) {
+      for (TransactionIndex index : values()) {
+        if (index.code == code) {
+          return index;
+        }
+      }
+      throw new IllegalArgumentException("no index of transactions has code=" + code);
+    }
+
+    int getCode() {
+      return code;
     }
 
     public byte[] getPrefixOfAllTerms() {
