@@ -192,6 +192,7 @@ final class RecoveryClassifier {
       }
       if (predecessor.isCommitted()
           ? predecessor.getVerdict().getNewFallbackIndexesCount() > 0
+              || (pendingCount <= 0 && predecessor.getVerdict().getClaim().getTimestamp() != 0)
           : predecessor.getVerdict().hasClaim()) {
         return true;
       }
