@@ -135,6 +135,11 @@ operation, so the second write replaced the mark. The same mark makes an import'
 The merge now writes the mark and the references to one target together. Joining them when the index is derived would also repair stored records, but not the index keys that earlier formats stored, and it would
 cost every record a map. `SuccessorScriptTest.renameWaitsForAMergeThatAlsoCopiesAReferenceToItsSurvivor` fails without the fix.
 
+## A view that had a lost verdict
+
+Seeds 31000456 and 31001346 of `RestoreScenario` got `GUARD_FALSE_AT_BASE` for a guard that the device had checked. The device had uploaded without a download, so its base was below the cut, but its view
+showed a commit with the verdict's redirects. The resend came before the merge, and was not forwarded. A view now counts as lost if it had the verdict of any resend. Comparing the redirects would need them in the claim.
+
 ## Epochs whose clocks were behind
 
 A known issue suspected that a resend can miss a successor after two restores. `EpochOrderScriptTest` showed it in four ways. An `add -5` had committed at 100, and again at 15 in an epoch whose clocks were behind.

@@ -16,7 +16,9 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -56,6 +58,9 @@ public final class Chain {
 
   /** The newest loaded predecessor that waits after a restore, or has a new fallback. */
   private @Nullable ChainLink lastUnrepeatedLink;
+
+  /** The timestamps of the loaded resends that have committed, by position. */
+  private final NavigableMap<Long, Long> resendTimestamps = new TreeMap<>();
 
   private @Nullable RecoveredWork recoveredWork;
   private Set<Integer> claimedFallbackIndexes = Set.of();
@@ -129,6 +134,13 @@ public final class Chain {
     if (isUnrepeated(verdict)) {
       lastUnrepeatedLink = getCurrent();
     }
+    addResend(getCurrent(), verdict);
+  }
+
+  private void addResend(ChainLink link, Verdict verdict) {
+    if (verdict.getStatus() == VerdictStatus.COMMITTED && verdict.getClaim().getTimestamp() != 0) {
+      resendTimestamps.put((long) link.position, link.timestamp);
+    }
   }
 
   /** Returns whether recovered work lacks the effect that the later views of its store showed. */
@@ -196,7 +208,10 @@ public final class Chain {
     loadWhile(oldest -> oldest.timestamp > cut);
     ChainLink oldest = links.getFirst();
     boolean lacksPredecessor = oldest.timestamp > cut && oldest.envelope.getPredecessorNonce() != 0;
+    // The view had the redirects of that resend's lost verdict.
+    Map.Entry<Long, Long> seenResend = resendTimestamps.lowerEntry(getOldestPendingPosition());
     return lacksPredecessor
+        || (seenResend != null && seenResend.getValue() > cut)
         || (lastUnrepeatedLink != null
             && (isPending(lastUnrepeatedLink) || lastUnrepeatedLink.timestamp > cut));
   }
@@ -451,6 +466,7 @@ public final class Chain {
     if (lastUnrepeatedLink == null && isUnrepeated(summary.verdict)) {
       lastUnrepeatedLink = link;
     }
+    addResend(link, summary.verdict);
     return link;
   }
 

@@ -6,6 +6,7 @@ import io.nomadtree.client.Bounds;
 import io.nomadtree.client.NodeReference;
 import io.nomadtree.client.TransactionBuilder;
 import io.nomadtree.core.NodeId;
+import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.GuardFailure;
 import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.server.auth.Principal;
@@ -215,6 +216,22 @@ class SuccessorScriptTest extends ScriptedTestBase {
     restoreAndSyncInOrder(backup, office, rep);
 
     assertInboxIsEmpty();
+  }
+
+  /** The rep's view shows the addition as its lost verdict had forwarded it. */
+  @Test
+  void workThatHadSeenALostRedirectWaits() {
+    commit(office, tx -> tx.set(west, "owner", "office"));
+    BackupOperator.Backup backup = createBackup();
+    commit(office, tx -> tx.merge(acme, bolt));
+    queue(tx -> tx.add(acme, "visits", 2));
+    upload(rep);
+    TransactionId order = queue(tx -> tx.expectEquals(bolt, "visits", 2));
+
+    restoreAndSyncInOrder(backup, rep);
+
+    assertThat(rep.getDevice().findVerdict(order).getError().getCode())
+        .isEqualTo(ErrorCode.BASE_LOST);
   }
 
   @Test
