@@ -36,7 +36,9 @@ import org.jspecify.annotations.Nullable;
 public final class SourceCache {
   private static final int MAX_ENTRY_COUNT = 500_000;
   private static final int MAX_BYTES = 128 << 20;
-  private static final int MAX_NEIGHBOR_PAGES_PER_LOAD = 32;
+
+  /** All uploads that miss the cache wait for a load, and a cold page takes about 10 ms. */
+  private static final int MAX_NEIGHBOR_PAGES_PER_LOAD = 4;
 
   /** One source field at one timestamp. */
   record Key(NodeId node, String field, long timestamp) {}
@@ -57,7 +59,7 @@ public final class SourceCache {
   private final SourcePageCache pages = new SourcePageCache();
   private final Map<Long, Partition> partitions = new ConcurrentHashMap<>();
 
-  private final Map<Integer, CompletableFuture<Void>> lastLoadsByShard = new ConcurrentHashMap<>();
+  private final Map<Integer, SourceLoadQueue> queuesByShardId = new ConcurrentHashMap<>();
 
   /** An upper bound, since it does not count removals. Guarded by this. */
   private int entryCount;
@@ -104,45 +106,51 @@ public final class SourceCache {
                     .stream()
                     .map(
                         group ->
-                            enqueueLoad(
-                                shardMap.getShard(group.getKey()),
-                                group.getValue(),
-                                knownPast,
-                                results))
+                            queuesByShardId
+                                .computeIfAbsent(
+                                    group.getKey(),
+                                    _ ->
+                                        new SourceLoadQueue(router.getScheduler(), this::loadBatch))
+                                .addRequest(
+                                    new SourceLoadQueue.Request(
+                                        shardMap.getShard(group.getKey()),
+                                        group.getValue(),
+                                        knownPast,
+                                        results)))
                     .toList()));
   }
 
-  /**
-   * Runs one load at a time for each shard. Concurrent uploads miss the same entries, so most find
-   * theirs in the cache once their turn comes. A failure also fails the loads that wait for it.
-   */
-  private CompletableFuture<Void> enqueueLoad(
-      ShardMap.Shard shard, List<Key> keys, long knownPast, Map<Key, RuleTree.Source> results) {
-    CompletableFuture<Void> start = new CompletableFuture<>();
-    CompletableFuture<Void> load =
-        start.thenCompose(
-            _ -> {
-              List<Key> missing = new ArrayList<>();
-              for (Key key : keys) {
-                RuleTree.Source source = find(key.node, key.field, key.timestamp);
-                if (source == null) {
-                  missing.add(key);
-                } else {
-                  results.put(key, source);
+  /** Returns the keys that the cache lacks, and puts the sources of the others into the results. */
+  private List<Key> findMissingKeys(SourceLoadQueue.Request request) {
+    List<Key> missing = new ArrayList<>();
+    for (Key key : request.keys()) {
+      RuleTree.Source source = find(key.node, key.field, key.timestamp);
+      if (source == null) {
+        missing.add(key);
+      } else {
+        request.results().put(key, source);
+      }
+    }
+    return missing;
+  }
+
+  private CompletableFuture<Void> loadBatch(List<SourceLoadQueue.Request> batch) {
+    List<List<Key>> missing = batch.stream().map(this::findMissingKeys).toList();
+    List<Key> keys = missing.stream().flatMap(List::stream).distinct().toList();
+    if (keys.isEmpty()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    long knownPast = batch.stream().mapToLong(SourceLoadQueue.Request::knownPast).max().orElse(0);
+    Map<Key, RuleTree.Source> loaded = new HashMap<>();
+    return loadFromShard(batch.getFirst().shard(), keys, knownPast, loaded)
+        .thenRun(
+            () -> {
+              for (int i = 0; i < batch.size(); i++) {
+                for (Key key : missing.get(i)) {
+                  batch.get(i).results().put(key, Objects.requireNonNull(loaded.get(key)));
                 }
               }
-              return missing.isEmpty()
-                  ? CompletableFuture.completedFuture(null)
-                  : loadFromShard(shard, missing, knownPast, results);
             });
-    CompletableFuture<Void> previous = lastLoadsByShard.put(shard.id(), load);
-    if (previous == null || previous.isDone()) {
-      start.complete(null);
-    } else {
-      Futures.onComplete(
-          previous, router.getScheduler(), start::complete, start::completeExceptionally);
-    }
-    return load;
   }
 
   private CompletableFuture<Void> loadFromShard(
