@@ -76,6 +76,7 @@ the [manual](../README.md#documentation) describes today's. [bugs/](bugs) has th
 - [Download speed: busy partitions and hot state](download-speed.md)
 - [Downloads from a busy partition](busy-partitions.md)
 - [The download of a territory](territory-downloads.md)
+- [Downloads that are copied from stored bytes](copied-downloads.md)
 - [The calls to the root and the price list](hot-leaders.md)
 - [Scopes that are named by a digest](named-scopes.md)
 - [Shared download pages](shared-pages.md)

@@ -84,15 +84,7 @@ final class ChangeScanner {
       }
       return;
     }
-    ChangeLog.Page page =
-        reader
-            .getChangeLog()
-            .read(
-                placementKey,
-                new ChangeLog.Position(from + 1, 0),
-                to,
-                Math.min(MAX_DIRECT_BYTES, output.getMaxBytes()),
-                _ -> false);
+    ChangeLog.Page page = readDirectly(from);
     if (page.writes().isEmpty()) {
       return;
     }
@@ -105,6 +97,32 @@ final class ChangeScanner {
     } else {
       addWholeRange(page, firstChange - 1);
     }
+  }
+
+  /**
+   * Sends a whole partition that was created above {@code from}, such as a new account, from its
+   * records. Returns false, and sends nothing, if it needs a walk.
+   */
+  boolean tryCopyNewPartition(long from) {
+    if (!task.scope().carriesWholeSubtree()
+        || filter.mayHaveLinks(placementKey)
+        || !reader.isOnlyTop(task.node())) {
+      return false;
+    }
+    ChangeLog.Page page = readDirectly(from);
+    // No record precedes the one that inserts the only top.
+    return page.next() == null
+        && !page.writes().isEmpty()
+        && page.writes().getFirst().insertsBlockOf(task.node())
+        && copier.tryCopy(page.writes(), _ -> true);
+  }
+
+  private ChangeLog.Page readDirectly(long from) {
+    return readPage(
+        new ChangeLog.Position(from + 1, 0),
+        to,
+        Math.min(MAX_DIRECT_BYTES, output.getMaxBytes()),
+        _ -> false);
   }
 
   /** {@code page} has all records above {@code since}. */

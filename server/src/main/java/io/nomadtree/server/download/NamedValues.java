@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class NamedValues {
   /** The heap of a parsed scope and its tasks, for each byte of a value. */
-  private static final int HEAP_BYTES_PER_BYTE = 24;
+  private static final int HEAP_BYTES_PER_BYTE = 12;
 
   private final ReadServices services;
   private final String subject;

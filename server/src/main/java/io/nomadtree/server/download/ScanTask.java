@@ -103,6 +103,11 @@ record ScanTask(
     return kind == Kind.DELTA || kind == Kind.CHECKED_DELTA;
   }
 
+  /** Returns whether the task sends a node that the device lacks, and begins with that node. */
+  boolean isFirstFullWalk() {
+    return kind == Kind.WALK && previous == null && position == null;
+  }
+
   /** Returns whether the task verifies an anchor. No page may be sent before it has run. */
   boolean hasCheck() {
     return kind == Kind.HEADER_CHECK || kind == Kind.EDGE_CHECK || kind == Kind.CHECKED_DELTA;

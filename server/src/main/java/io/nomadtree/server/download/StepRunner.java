@@ -80,6 +80,12 @@ final class StepRunner {
     if (task.isDelta()) {
       return computeDelta(task);
     }
+    if (task.isFirstFullWalk() && request.getFrom() != 0) {
+      StepOutput output = createOutput();
+      if (createChangeScanner(task, output).tryCopyNewPartition(request.getFrom())) {
+        return new Private(output);
+      }
+    }
     StepCache.Key key = getCacheKey(task, findEquivalentWatermark(task));
     return key == null
         ? new Private(compute(task))

@@ -100,6 +100,10 @@ public final class EncodedWrite {
         });
   }
 
+  public boolean insertsBlockOf(NodeId node) {
+    return findBlock(TreeKeys.getFirstIdOfBlock(node)) != null;
+  }
+
   /** Returns null unless the record inserts the block that begins with {@code firstId}. */
   @Nullable EncodedBlockWrite findBlock(NodeId firstId) {
     for (WireReader item = openItems(); item.findField(PartitionWrite.BLOCKS_FIELD_NUMBER); ) {

@@ -57,6 +57,28 @@ class CopiedChangesScriptTest extends ScriptedTestBase {
   }
 
   @Test
+  void sendsNewAccountAndOlderOneThatEntersTheScopeWithRecentChanges() {
+    rep.getDevice().subscribe("/west");
+    rep.pinToNode(1);
+    sync(rep);
+    commit(office, tx -> tx.insert(west, "new", Map.of("stock", 1), Placement.SPREAD));
+    commit(
+        office,
+        tx -> {
+          tx.add(tx.resolve("/west/new"), "stock", 2);
+          tx.insert(tx.ensure(tx.resolve("/west/new"), "orders"), "first", Map.of("total", 4));
+          tx.insert(bolt, "order", Map.of("total", 5));
+        });
+    rep.getDevice().subscribe("/west", "/east/bolt");
+    sync(rep);
+
+    assertThat(getNumber("/west/new", "stock")).isEqualTo(3);
+    assertThat(getNumber("/west/new/orders/first", "total")).isEqualTo(4);
+    assertThat(getNumber("/east/bolt", "stock")).isEqualTo(10);
+    assertThat(getNumber("/east/bolt/order", "total")).isEqualTo(5);
+  }
+
+  @Test
   void sendsLaterFieldsAndChildrenOfNodesThatWereInsertedTogether() {
     rep.getDevice().subscribe("/west");
     rep.pinToNode(1);
