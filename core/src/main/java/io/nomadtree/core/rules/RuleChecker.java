@@ -55,7 +55,6 @@ public final class RuleChecker {
     }
     PathRules rules = parentRules.getChild(name);
     checkUnsealed(parent, parentRules);
-    locator.recordNode(node, rules);
     checkDestination(node, rules, /* checkedSeals= */ List.of());
     checkPermitted(rules, kind, node, null);
     if (rules.fields.isEmpty() && !rules.isRestricted()) {

@@ -20,26 +20,13 @@ final class RuleLocator {
   /** Holds only parents: most nodes are checked once, and are one step from a parent. */
   private final Map<NodeId, PathRules> rulesByParent = new HashMap<>();
 
-  /** An operation often names the same node as the one before it, or a child of that. */
-  private NodeId lastNode = NodeId.ROOT;
-
-  private PathRules lastRules;
-
   RuleLocator(PathRules root, Positions tree) {
     this.root = root;
     this.tree = tree;
-    lastRules = root;
   }
 
   void clearCache() {
     rulesByParent.clear();
-    recordNode(NodeId.ROOT, root);
-  }
-
-  /** Spares the next lookup if that is for {@code node}, which is about to get {@code rules}. */
-  void recordNode(NodeId node, PathRules rules) {
-    lastNode = node;
-    lastRules = rules;
   }
 
   /** Returns null if the tree does not know the path. */
@@ -47,15 +34,8 @@ final class RuleLocator {
     if (node.isRoot()) {
       return root;
     }
-    if (node.equals(lastNode)) {
-      return lastRules;
-    }
     RuleTree.Position position = tree.findPosition(node);
-    PathRules rules = position == null ? null : findChildRules(position.parent(), position.name());
-    if (rules != null) {
-      recordNode(node, rules);
-    }
-    return rules;
+    return position == null ? null : findChildRules(position.parent(), position.name());
   }
 
   @Nullable PathRules findChildRules(NodeId parent, String name) {
@@ -69,12 +49,7 @@ final class RuleLocator {
   }
 
   private @Nullable PathRules findCached(NodeId node) {
-    PathRules rules = node.isRoot() ? root : rulesByParent.get(node);
-    if (rules == null && node.equals(lastNode)) {
-      rules = lastRules;
-      rulesByParent.put(node, rules);
-    }
-    return rules;
+    return node.isRoot() ? root : rulesByParent.get(node);
   }
 
   private @Nullable PathRules resolvePath(NodeId node) {

@@ -89,13 +89,6 @@ final class Authorizer implements AccessCheck {
   void begin(QueuedTransaction queued) {
     transactionTimestamp = chain.getCurrent().timestamp;
     usedRecordedGrants = false;
-    // A retry in the same chunk can insert the node of a failed transaction elsewhere.
-    if (currentAtBase != null) {
-      currentAtBase.clearLastNode();
-    }
-    if (recordedAtBase != null) {
-      recordedAtBase.clearLastNode();
-    }
     if (queued.base() != base) {
       base = queued.base();
       pinned = upload.getPinnedGrants(base);

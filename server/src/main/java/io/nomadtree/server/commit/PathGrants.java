@@ -29,9 +29,6 @@ final class PathGrants {
   /** Holds only parents: most nodes are checked once, and are one step from a parent. */
   private EntryTable<Memo> memo = new EntryTable<>(EXPECTED_PARENT_COUNT);
 
-  /** An operation often names the same node as the one before it, or a child of that. */
-  private @Nullable Memo last;
-
   /** {@code positions} returns null for a node that is not in that version. */
   PathGrants(Grants root, Function<NodeId, @Nullable Position> positions) {
     this.root = root;
@@ -41,12 +38,6 @@ final class PathGrants {
   /** Call it when a position can have changed. */
   void clearMemo() {
     memo = new EntryTable<>(0);
-    clearLastNode();
-  }
-
-  /** Call it when a node that is no parent can have another position. */
-  void clearLastNode() {
-    last = null;
   }
 
   /** Returns whether {@code right} is granted on {@code node}, or on its child if one is named. */
@@ -65,9 +56,6 @@ final class PathGrants {
   }
 
   private @Nullable Grants findBelowParent(NodeId node) {
-    if (last != null && last.node.equals(node)) {
-      return last.grants;
-    }
     Position position = positions.apply(node);
     if (position == null) {
       return null;
@@ -76,18 +64,11 @@ final class PathGrants {
     if (parent == null) {
       parent = memoizePath(position.parent());
     }
-    last =
-        parent == null
-            ? null
-            : new Memo(node, root.addNodeGrant(node, parent.getChild(position.name())));
-    return last == null ? null : last.grants;
+    return parent == null ? null : root.addNodeGrant(node, parent.getChild(position.name()));
   }
 
   private @Nullable Grants findMemoized(NodeId node) {
     Memo found = memo.find(node, "");
-    if (found == null && last != null && last.node.equals(node)) {
-      found = memo.add(last);
-    }
     return found != null ? found.grants : node.isRoot() ? root : null;
   }
 
