@@ -47,6 +47,7 @@ the [manual](../README.md#documentation) describes today's. [bugs/](bugs) has th
 - [Speed of the upload path](commit-speed.md)
 - [Batches of uploads](upload-batches.md)
 - [Requests, facts and effects as indexed bytes](indexed-requests.md)
+- [Removing passes from the commit path](commit-passes.md)
 - [Replication: MicroRaft on an asynchronous shared log](replication.md)
 - [Rejoining with an old, empty or corrupt disk](rejoin.md)
 - [Moving replicas, and the cluster map](membership.md)

@@ -113,6 +113,20 @@ Sales that can still succeed do not pass: one that needs nearly all of the stock
 | Witnesses | 248 | 256 | 416 | 720 | 912 |
 | And shared fallbacks | 248 | 256 | 280 | 568 | 712 |
 
+Three real nodes behind a delaying proxy, with 6,500 devices, 10,000 products, and neither TLS nor rules. One run of each version on a busy machine, with both changes together:
+
+| Round trip, syncs a second | p50 ms before | After | p99 ms before | After |
+|---|---|---|---|---|
+| 0 ms, 50 | 11 | 11 | 17 | 20 |
+| 30 ms, 50 | 168 | 137 | 900 | 194 |
+| 80 ms, 50 | 438 | 361 | 720 | 487 |
+| 80 ms, 250 for 10 s | 478 | 384 | 1,889 | 581 |
+
+The median gained one round trip and not two, because the download still confirmed the leader of the price list after the decision.
+
+With rules and 100,000 products, the first run of `bench/measure-failover distant-regions` had a median of 16 s, and no sync ended in its first 15 s. A node loaded the prices that
+it lacked for one upload at a time, a round trip each, while those uploads held their locks. With one load for all waiting uploads, the median was 356 ms and the p99 605 ms.
+
 ## A window for batches
 
 The goal was to cut the peers, Raft, the log and the scheduling from 1.7 to 0.7 ms of a sync. **It is missed.** In one profile of `bench/measure-sync` on a busy machine, they were 23.7% of the CPU:
