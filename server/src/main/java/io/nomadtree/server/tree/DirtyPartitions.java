@@ -18,7 +18,15 @@ import org.jspecify.annotations.Nullable;
 public final class DirtyPartitions {
   private static final int MAX_EVICTED_COUNT = 4096;
 
+  /** A seek is cheaper than more gets. */
+  private static final int MAX_LISTED_RECORD_COUNT = 8;
+
+  private static final long[] NO_RECORDS = {};
+
   private static final class State {
+    /** The timestamps of at least the records that the head lacks, or null if they are unknown. */
+    long @Nullable [] recordTimestamps;
+
     long lastBatchNumber;
 
     /** Since when it waits for a head: that of its first record, or of the last attempt. */
@@ -112,7 +120,32 @@ public final class DirtyPartitions {
     return statesByKey.containsKey(placementKey);
   }
 
-  synchronized void add(long placementKey, long timestamp, long batchNumber, WriteBatch batch) {
+  /**
+   * Returns the timestamps of at least the records that the stored head lacks, or null if they are
+   * unknown. Each is the only record of its commit, and can be in a batch that has only started.
+   */
+  synchronized long @Nullable [] listRecords(long placementKey) {
+    State state = statesByKey.get(placementKey);
+    return state == null ? NO_RECORDS : state.recordTimestamps;
+  }
+
+  synchronized void addRecord(EncodedWrite record, long batchNumber, WriteBatch batch) {
+    State state = markDirty(record.getPlacementKey(), record.getTimestamp(), batchNumber, batch);
+    long[] listed = state.recordTimestamps;
+    state.recordTimestamps = null;
+    if (listed != null && listed.length < MAX_LISTED_RECORD_COUNT && record.getPartIndex() == 0) {
+      long[] extended = Arrays.copyOf(listed, listed.length + 1);
+      extended[listed.length] = record.getTimestamp();
+      state.recordTimestamps = extended;
+    }
+  }
+
+  /** Takes note that the head can lack any of the partition's records. */
+  synchronized void add(long placementKey, long batchNumber, WriteBatch batch) {
+    markDirty(placementKey, 0, batchNumber, batch).recordTimestamps = null;
+  }
+
+  private State markDirty(long placementKey, long timestamp, long batchNumber, WriteBatch batch) {
     additionCount++;
     State state = statesByKey.get(placementKey);
     if (state == null) {
@@ -121,6 +154,7 @@ public final class DirtyPartitions {
       }
       state = new State();
       state.timestamp = timestamp;
+      state.recordTimestamps = NO_RECORDS;
       statesByKey.put(placementKey, state);
     }
     state.lastBatchNumber = batchNumber;
@@ -128,6 +162,7 @@ public final class DirtyPartitions {
       state.hasMarker = true;
       batch.putNew(TreeKeys.createDirtyMarkerKey(placementKey), ByteString.EMPTY);
     }
+    return state;
   }
 
   /**

@@ -94,9 +94,11 @@ final class PartitionCache {
     boolean needsRows = partition.startLoad(batches.getAppliedNumber());
     LoadedHead head;
     try {
-      head =
-          new PartitionLoader(store, partition, caches.limits)
-              .load(dirtyPartitions.contains(key), needsRows);
+      long[] laterRecords = dirtyPartitions.listRecords(key);
+      if (laterRecords != null && laterRecords.length > 0) {
+        batches.awaitStartedBatch();
+      }
+      head = new PartitionLoader(store, partition, caches.limits).load(laterRecords, needsRows);
       batches.awaitStartedBatch();
     } catch (RuntimeException | Error e) {
       partition.dropHead();

@@ -4,12 +4,15 @@ import io.nomadtree.core.NodeId;
 import io.nomadtree.server.proto.PartitionHead;
 import io.nomadtree.server.storage.KeyValueStore;
 import io.nomadtree.server.storage.Messages;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Loads a {@link Partition}: with one get if it is clean, and otherwise also from the records after
@@ -39,25 +42,50 @@ final class PartitionLoader {
         PartitionHead.getDefaultInstance());
   }
 
-  /** {@code isDirty} was determined before this call. */
-  LoadedHead load(boolean isDirty, boolean needsRows) {
+  /** {@code laterRecords} is an earlier result of {@link DirtyPartitions#listRecords}. */
+  LoadedHead load(long @Nullable [] laterRecords, boolean needsRows) {
     PartitionHead stored = readHead(store, placementKey);
     LoadedHead head = new LoadedHead(stored);
     if (needsRows) {
       partition.parseRows(stored.getSummary().getRows(), stored.getSummary().getRowKeyCount());
     }
-    if (isDirty) {
+    if (laterRecords == null || laterRecords.length > 0) {
       Set<ChangeLog.Position> listed =
           new HashSet<>(head.recentRecords.listAbove(head.getThrough()));
-      try (RecordCursor records = new RecordCursor(store, placementKey, head.getThrough())) {
-        for (EncodedWrite record; (record = records.takeRecord()) != null; ) {
-          if (!listed.contains(record.getPosition())) {
-            replayRecord(head, record, needsRows);
-          }
-        }
+      Consumer<EncodedWrite> replayer =
+          record -> {
+            if (!listed.contains(record.getPosition())) {
+              replayRecord(head, record, needsRows);
+            }
+          };
+      if (laterRecords == null) {
+        scanRecords(head.getThrough(), replayer);
+      } else {
+        getRecords(laterRecords, head.getThrough(), replayer);
       }
     }
     return head;
+  }
+
+  private void scanRecords(long afterTimestamp, Consumer<EncodedWrite> action) {
+    try (RecordCursor records = new RecordCursor(store, placementKey, afterTimestamp)) {
+      for (EncodedWrite record; (record = records.takeRecord()) != null; ) {
+        action.accept(record);
+      }
+    }
+  }
+
+  /** A get reads one file, where a seek reads each that has the partition. */
+  private void getRecords(long[] timestamps, long afterTimestamp, Consumer<EncodedWrite> action) {
+    Arrays.stream(timestamps)
+        .filter(timestamp -> timestamp > afterTimestamp)
+        .sorted()
+        .distinct()
+        .mapToObj(
+            timestamp ->
+                ChangeLog.loadRecord(store, placementKey, new ChangeLog.Position(timestamp, 0)))
+        .filter(Objects::nonNull)
+        .forEachOrdered(action);
   }
 
   /** The blocks that the record uses get rows, as they did when it was validated. */

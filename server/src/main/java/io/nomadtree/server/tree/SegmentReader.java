@@ -19,6 +19,8 @@ final class SegmentReader {
   /** In place of a page index, in the key of a directory that is too large for the head. */
   static final int DIRECTORY_INDEX = -1;
 
+  private static final long HEAP_BYTES_PER_KEY = 48;
+
   /** A merge or a split has deleted the segment since its head was read. */
   static final class DeletedSegmentException extends RuntimeException {
     private static final long serialVersionUID = 1;
@@ -92,7 +94,10 @@ final class SegmentReader {
     if (directory == null) {
       directory = Messages.load(SegmentDirectory.parser(), store, createStoreKey(key));
       if (directory != null) {
-        caches.putIndexPart(key, directory, 2L * directory.getSerializedSize());
+        caches.putIndexPart(
+            key,
+            directory,
+            directory.getSerializedSize() + HEAP_BYTES_PER_KEY * directory.getFirstKeysCount());
       }
     }
     return directory;

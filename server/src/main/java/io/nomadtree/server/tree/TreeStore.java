@@ -89,11 +89,6 @@ public final class TreeStore {
     return new TreeReader(openPartitionReader());
   }
 
-  /** Returns whether the partition's head and rows are in the heap. Thread-safe. */
-  public boolean isResident(long placementKey) {
-    return cache.findLoadedPartition(placementKey) != null;
-  }
-
   /** Returns the size from which a stored transaction shares its fields with its records. */
   public int getMinSharingBytes() {
     return cache.caches.limits.getMinSharingBytes();
@@ -170,7 +165,7 @@ public final class TreeStore {
     if (legacyApplier != null) {
       legacyApplier.recordPut(key, batch);
     } else if (KeySpace.RECORDS.contains(key) || KeySpace.DIRTY_MARKERS.contains(key)) {
-      dirtyPartitions.add(TreeKeys.getPlacementKey(key), 0, batches.getStartedNumber(), batch);
+      dirtyPartitions.add(TreeKeys.getPlacementKey(key), batches.getStartedNumber(), batch);
     } else if (LegacyConverter.recordRestoredKey(key, needsMigration, batch)) {
       needsMigration = true;
     }
@@ -209,7 +204,7 @@ public final class TreeStore {
         batch.delete(cursor.getKey());
       }
     }
-    dirtyPartitions.add(placementKey, 0, batchNumber, batch);
+    dirtyPartitions.add(placementKey, batchNumber, batch);
     batch.onWritten(
         () -> {
           cache.removePartition(placementKey);
@@ -295,7 +290,7 @@ public final class TreeStore {
     if (update.getChangesIndex()) {
       if (!isClean) {
         // It also outdates an evicted copy of the partition.
-        dirtyPartitions.add(placementKey, 0, batchNumber, batch);
+        dirtyPartitions.add(placementKey, batchNumber, batch);
       }
       batch.onWritten(
           update.getDropsRows()
@@ -307,7 +302,7 @@ public final class TreeStore {
   private void addRecord(EncodedWrite record, long batchNumber, WriteBatch batch) {
     long placementKey = record.getPlacementKey();
     batch.put(record.createKey(), record.getSerialized());
-    dirtyPartitions.add(placementKey, record.getTimestamp(), batchNumber, batch);
+    dirtyPartitions.addRecord(record, batchNumber, batch);
     record.forEachEdge(
         edge -> {
           if (edge.isLink()) {

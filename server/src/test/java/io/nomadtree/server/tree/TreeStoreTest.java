@@ -187,6 +187,28 @@ class TreeStoreTest {
   }
 
   @Test
+  void newLeaderLoadsADirtyPartitionWithoutASeek() {
+    LongStream.rangeClosed(1, 20).forEach(this::applyOrder);
+    tree.compactAll(0);
+    tree.restart();
+    LongStream.of(21, 23, 22).forEach(timestamp -> tree.apply(createAddition(timestamp, 1)));
+    long stepCount = store.getCursorStepCount();
+
+    assertThat(readBalances(23)).containsExactly("23");
+    assertThat(store.getCursorStepCount()).isEqualTo(stepCount);
+  }
+
+  @Test
+  void storingAHeadFoldsATailOfManyKibibytes() {
+    LongStream.rangeClosed(1, 200).forEach(this::applyOrder);
+    assertThat(tree.listKeys(KeySpace.SEGMENTS)).isEmpty();
+
+    tree.compactAll(0);
+
+    assertThat(tree.listKeys(KeySpace.SEGMENTS)).isNotEmpty();
+  }
+
+  @Test
   void validationOfADirtyPartitionReadsOnlyTheRecordsBehindItsHead() {
     LongStream.rangeClosed(1, 300).forEach(this::applyOrder);
     tree.compactAll(0);
