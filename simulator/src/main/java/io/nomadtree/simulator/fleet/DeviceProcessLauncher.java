@@ -25,8 +25,11 @@ final class DeviceProcessLauncher {
   private static final double HEAP_MEBIBYTES_PER_DEVICE = 0.15;
   private static final double HEAP_MEBIBYTES_PER_DEFERRED_SYNC = 0.5;
 
+  /** It buffers the whole price list. */
+  private static final double HEAP_MEBIBYTES_PER_DEFERRED_FIRST_SYNC = 4;
+
   private final FleetSettings fleet;
-  private final double heapMebibytesPerDevice;
+  private final double fleetHeapMebibytes;
   private final boolean isClosedLoop;
   private final Workspace workspace;
   private final Progress progress;
@@ -34,10 +37,10 @@ final class DeviceProcessLauncher {
 
   DeviceProcessLauncher(Workload workload, Workspace workspace, Progress progress) {
     fleet = workload.fleet();
-    heapMebibytesPerDevice =
+    fleetHeapMebibytes =
         workload.storm().defersReplies()
-            ? HEAP_MEBIBYTES_PER_DEFERRED_SYNC
-            : HEAP_MEBIBYTES_PER_DEVICE;
+            ? HEAP_MEBIBYTES_PER_DEFERRED_SYNC * fleet.deviceCount() + HEAP_MEBIBYTES_PER_DEFERRED_FIRST_SYNC * fleet.firstSyncDeviceCount()
+            : HEAP_MEBIBYTES_PER_DEVICE * fleet.deviceCount();
     isClosedLoop = workload.storm().maxConcurrentSyncCount() > 0;
     this.workspace = workspace;
     this.progress = progress;
@@ -67,7 +70,7 @@ final class DeviceProcessLauncher {
   private Process startChild(int index, ServerSocket listener, String joinKey) throws IOException {
     long heapMebibytes =
         BASE_HEAP_MEBIBYTES
-            + (long) (heapMebibytesPerDevice * fleet.deviceCount() / fleet.processCount());
+            + (long) (fleetHeapMebibytes / fleet.processCount());
     ProcessBuilder builder =
         new ProcessBuilder(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
