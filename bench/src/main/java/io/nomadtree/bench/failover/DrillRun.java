@@ -11,6 +11,8 @@ import io.nomadtree.simulator.report.DeviceOutcome;
 import io.nomadtree.simulator.wholesale.TreeLayout;
 import io.nomadtree.simulator.workload.Workload;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,9 +34,30 @@ final class DrillRun implements StormObserver {
   private Waits waits = new Waits(List.of());
   private long startNanos;
   private long leadershipCount;
+  private Ticks deviceTicks = new Ticks(0, 0);
 
   /** The cores of the nodes, and the others. */
   record Cores(List<String> server, List<String> device) {}
+
+  /** Clock ticks of some cores, from /proc/stat. */
+  private record Ticks(long idleCount, long totalCount) {
+    static Ticks read(List<String> cores) throws IOException {
+      long idleCount = 0;
+      long totalCount = 0;
+      for (String line : Files.readAllLines(Path.of("/proc/stat"))) {
+        List<String> columns = List.of(line.split(" +", -1));
+        if (line.startsWith("cpu") && cores.contains(columns.getFirst().substring(3))) {
+          idleCount += Long.parseLong(columns.get(4));
+          totalCount += columns.subList(1, 9).stream().mapToLong(Long::parseLong).sum();
+        }
+      }
+      return new Ticks(idleCount, totalCount);
+    }
+
+    Ticks subtract(Ticks earlier) {
+      return new Ticks(idleCount - earlier.idleCount, totalCount - earlier.totalCount);
+    }
+  }
 
   private record Row(String name, Function<Waits, String> formatFigures) {}
 
@@ -98,8 +121,10 @@ final class DrillRun implements StormObserver {
     return waits.filterDevices(device -> device.kind() != DeviceProfile.Kind.FIRST_SYNC);
   }
 
-  long getLeadershipCount() {
-    return leadershipCount;
+  /** If the devices' cores are nearly always busy, the waits include those for the simulator. */
+  String formatCounters() {
+    return "leaderships=%d device_cpu=%d%%"
+        .formatted(leadershipCount, 100 - 100 * deviceTicks.idleCount / deviceTicks.totalCount);
   }
 
   List<String> formatRows() {
@@ -121,6 +146,7 @@ final class DrillRun implements StormObserver {
     System.gc();
     pinSimulator(cores.device);
     leadershipCount = -cluster.countLeaderships();
+    deviceTicks = Ticks.read(cores.device);
   }
 
   @Override
@@ -131,6 +157,7 @@ final class DrillRun implements StormObserver {
 
   @Override
   public void onStormEnd() throws IOException, InterruptedException {
+    deviceTicks = Ticks.read(cores.device).subtract(deviceTicks);
     leadershipCount += cluster.countLeaderships();
     cluster.stopDelay();
     List<String> allCores = new ArrayList<>(cores.server);

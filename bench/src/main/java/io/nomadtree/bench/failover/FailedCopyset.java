@@ -59,7 +59,11 @@ final class FailedCopyset extends Drill {
     Set<Integer> stoppedShardIds = run.cluster.listStoppedShards(nodeIds);
     JsonClient client = new JsonClient(run.nodes.getEndpoint());
     ReadRequest read =
-        ReadRequest.newBuilder().setPath(run.layout.getProductPath(0)).setDepth(0).setCoversOnlyResult(true).build();
+        ReadRequest.newBuilder()
+            .setPath(run.layout.getProductPath(0))
+            .setDepth(0)
+            .setCoversOnlyResult(true)
+            .build();
     run.sleepUntil(EVENT_START_SECONDS);
     Parallel.forEach(nodeIds, nodeIds.size(), run.nodes::killNode);
     long probeMillis;

@@ -159,8 +159,7 @@ public final class FailoverBenchmark implements Callable<Integer> {
       DrillRun run = runDrill(formatName(deployment), drill, drill.getFixedRate());
       rate = drill.computeRate(run.getAllWaits());
       saturatedRates.put(deployment, rate);
-      System.out.printf(
-          "saturated: %s=%d leaderships=%d%n", deployment, rate, run.getLeadershipCount());
+      System.out.printf("saturated: %s=%d %s%n", deployment, rate, run.formatCounters());
     }
     return rate;
   }
@@ -233,7 +232,7 @@ public final class FailoverBenchmark implements Callable<Integer> {
     Waits waits = run.getReturningWaits();
     System.out.printf(
         Locale.ROOT,
-        "%s: rate=%d normal_p99=%.0f leaderships=%d%n",
+        "%s: rate=%d normal_p99=%.0f %s%n",
         name,
         rate,
         waits
@@ -243,7 +242,7 @@ public final class FailoverBenchmark implements Callable<Integer> {
                         && sync.getEnd() < Drill.EVENT_START_SECONDS)
             .computePercentiles()
             .p99(),
-        run.getLeadershipCount());
+        run.formatCounters());
     run.formatRows().forEach(row -> System.out.println("  " + row));
     if (printsTimeline) {
       System.out.println("  timeline " + waits.formatTimeline(run.workload.storm().seconds()));

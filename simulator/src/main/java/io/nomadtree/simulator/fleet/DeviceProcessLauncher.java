@@ -39,7 +39,8 @@ final class DeviceProcessLauncher {
     fleet = workload.fleet();
     fleetHeapMebibytes =
         workload.storm().defersReplies()
-            ? HEAP_MEBIBYTES_PER_DEFERRED_SYNC * fleet.deviceCount() + HEAP_MEBIBYTES_PER_DEFERRED_FIRST_SYNC * fleet.firstSyncDeviceCount()
+            ? HEAP_MEBIBYTES_PER_DEFERRED_SYNC * fleet.deviceCount()
+                + HEAP_MEBIBYTES_PER_DEFERRED_FIRST_SYNC * fleet.firstSyncDeviceCount()
             : HEAP_MEBIBYTES_PER_DEVICE * fleet.deviceCount();
     isClosedLoop = workload.storm().maxConcurrentSyncCount() > 0;
     this.workspace = workspace;
@@ -68,9 +69,7 @@ final class DeviceProcessLauncher {
   }
 
   private Process startChild(int index, ServerSocket listener, String joinKey) throws IOException {
-    long heapMebibytes =
-        BASE_HEAP_MEBIBYTES
-            + (long) (fleetHeapMebibytes / fleet.processCount());
+    long heapMebibytes = BASE_HEAP_MEBIBYTES + (long) (fleetHeapMebibytes / fleet.processCount());
     ProcessBuilder builder =
         new ProcessBuilder(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
