@@ -127,12 +127,12 @@ export async function openStore(openStorage: () => Promise<Storage>) {
   return { device, millis: performance.now() - startMillis };
 }
 
-/** Reads all lines of 200 accounts, and places an order in each. Returns the median milliseconds. */
+/** Reads all lines of 100 accounts, and places an order in each. Returns the median milliseconds. */
 export async function measureWork(device: Device, territoryCount: number) {
   const getAccountPath = (index: number) =>
     `/territory${index % territoryCount}/account${(index * 11) % ACCOUNT_COUNT}` as const;
   const [accountMillis, orderMillis] = [[], []] as [number[], number[]];
-  for (let index = 0; index < 200; index++) {
+  for (let index = 0; index < 100; index++) {
     const readAccount = () => {
       const lines = device.read((reader) =>
         reader

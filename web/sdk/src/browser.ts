@@ -41,7 +41,7 @@ export class IndexedDbStorage implements Storage {
     this.#name = `nomadtree/${name}`;
     this.#channel = new BroadcastChannel(this.#name);
     this.#records = new RecordDatabase(this.#name);
-    this.#reserve = new SpaceReserve(this.#createCache(RESERVE_NAME));
+    this.#reserve = new SpaceReserve(this.#createCache(RESERVE_NAME), 1);
   }
 
   /** Opens or creates the storage called `name`. */

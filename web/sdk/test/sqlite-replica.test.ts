@@ -5,6 +5,9 @@ import { join } from "node:path";
 import { expect, test, vi } from "vitest";
 import type { Device, NodeId } from "../src/index.js";
 import { DirectoryStorage } from "../src/node.js";
+import { DeviceStore } from "../src/store/device-store.js";
+import { MemoryReplica } from "../src/store/memory-replica.js";
+import { commitDownload, rewriteReplica } from "../src/store/replica-store.js";
 import { NodeTable } from "../src/store/sqlite/node-table.js";
 import { cutReply, FaultyLink } from "./faulty-link.js";
 import {
@@ -139,6 +142,19 @@ test("fails the read of a damaged node, and then saves and downloads again", asy
   await restarted.transact((tx) => tx.add(acme, "total", 5));
   expect(await syncDevice(restarted)).toEqual(["committed"]);
   expect(readField(restarted, acme, "terms")).toBe(secret);
+});
+
+test("bases no download and no rewrite on the empty replica that replaces a failed one", async () => {
+  const { storage } = await createSetup();
+  const store = await DeviceStore.load(storage, "");
+  const onCommit = vi.fn();
+
+  const committing = commitDownload(store, new MemoryReplica(), [], {}, onCommit);
+  const rewriting = rewriteReplica(store, new MemoryReplica(), onCommit);
+
+  await expect(rewriting).rejects.toMatchObject({ code: "STORE_FAILED" });
+  await expect(committing).rejects.toMatchObject({ code: "CURSOR_INVALID" });
+  expect(onCommit).not.toHaveBeenCalled();
 });
 
 test("returns the space of a removed subscription", async () => {

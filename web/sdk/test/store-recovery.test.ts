@@ -16,6 +16,7 @@ import {
   readField,
   syncDevice,
 } from "./fixtures.js";
+import { LevelStorage } from "./level-storage.js";
 import { createDirectory, createSecret, listFilesWithText } from "./store-files.js";
 
 async function mountDisk({ skip }: TestContext) {
@@ -26,6 +27,7 @@ async function mountDisk({ skip }: TestContext) {
   const filler = join(disk, "filler");
   return {
     openStorage: () => DirectoryStorage.open(join(disk, "tablet")),
+    openLevelStorage: () => LevelStorage.open(join(disk, "tablet")),
     getFreeBytes: () => statfs(disk).then(({ bavail, bsize }) => bavail * bsize),
     fill: () => expect(appendFile(filler, Buffer.alloc(8 << 20))).rejects.toThrow(/ENOSPC/),
     deleteFiller: () => rm(filler),
@@ -108,6 +110,37 @@ test("opens and uploads all orders after saves have exhausted the reserve", asyn
     pendingCount: 0,
   });
   expect(reopened.getRefusals()).toEqual([]);
+});
+
+/** Returns a full disk with a LevelDB store that has no reserve left, and ten orders of 40 kB. */
+async function fillLevelStore(context: TestContext, replicaNodeCount: number) {
+  const disk = await mountDisk(context);
+  const { office, openRep, acme, bolt } = await createTree();
+  await commitTransaction(office, (tx) => insertRandomNodes(tx, bolt, replicaNodeCount, 30_000));
+  const earlier = await openRep({}, await disk.openLevelStorage());
+  for (let index = 0; index < 10; index++) {
+    await earlier.transact((tx) => insertRandomNodes(tx, acme, 1, 30_000));
+  }
+  await earlier.close();
+  await disk.fill();
+  return disk;
+}
+
+test("migrates the outbox on a full disk, in the space of the replica", async (context) => {
+  const disk = await fillLevelStore(context, 30);
+
+  const rep = await openDevice({}, await disk.openStorage());
+
+  expect((await rep.sync({ uploadOnly: true })).verdicts).toHaveLength(10);
+});
+
+test("keeps a store whose migration does not fit, until there is space", async (context) => {
+  const disk = await fillLevelStore(context, 1);
+
+  await expect(disk.openStorage()).rejects.toThrow(/disk is full/);
+
+  await disk.deleteFiller();
+  expect(await syncDevice(await openDevice({}, await disk.openStorage()))).toHaveLength(10);
 });
 
 // The reserve is outside the database, so the other program gets most of each block.

@@ -154,7 +154,9 @@ export async function commitDownload(
         ? new NomadtreeError("CURSOR_INVALID", "no space to update the replica")
         : cause;
     });
-  } else if (replica instanceof MemoryReplica) {
+  } else if (!(replica instanceof MemoryReplica) || isDropped(store, replica)) {
+    throw new NomadtreeError("CURSOR_INVALID", "the replica has failed during the download");
+  } else {
     await replicaLog.appendDownload(store, replica, lastContents, state, (changedIds) =>
       onCommit(replica, changedIds),
     );
@@ -170,6 +172,9 @@ export async function rewriteReplica(
   onCommit: ReplicaListener,
 ): Promise<void> {
   const { files } = store;
+  if (isDropped(store, replica)) {
+    throw new NomadtreeError("STORE_FAILED", "cannot rewrite a replica that has failed");
+  }
   if (!files) {
     return replicaLog.rewriteLog(store, replica);
   }
@@ -193,6 +198,11 @@ export async function rewriteReplica(
 /** Returns whether the replica is in the log of formats 1 to 3, although it can have a file. */
 export function needsMigration({ files, chunkLog }: DeviceStore): boolean {
   return files !== undefined && chunkLog.appliedEndIndex > chunkLog.firstIndex;
+}
+
+/** Returns whether `replica` is the empty one that stands for a file whose read has failed. */
+function isDropped({ chunkLog }: DeviceStore, replica: Replica): boolean {
+  return chunkLog.fileVersion > 0 && !(replica instanceof SqliteReplica);
 }
 
 async function putParts(

@@ -47,7 +47,11 @@ export function isOutOfSpace(error: unknown): boolean {
  * of the outbox that finds no space releases a part of it.
  */
 export class SpaceReserve {
-  constructor(private readonly blocks: ListableCache) {}
+  /** @param keyBlockCount the blocks that a download may use, because the outbox's key takes as much */
+  constructor(
+    private readonly blocks: ListableCache,
+    private readonly keyBlockCount = 0,
+  ) {}
 
   /** Reserves as much as the space allows. The next download reports a lack of it. */
   async tryRefill(): Promise<void> {
@@ -66,8 +70,9 @@ export class SpaceReserve {
 
   /** As `runWrite`, for a write that fails unless it leaves the blocks of the outbox. */
   async runDownload<T>(write: () => Promise<T>): Promise<T> {
-    await this.#refill(OUTBOX_BLOCK_COUNT);
-    return this.#runReleasing(write, OUTBOX_BLOCK_COUNT);
+    const keptBlockCount = OUTBOX_BLOCK_COUNT - this.keyBlockCount;
+    await this.#refill(keptBlockCount);
+    return this.#runReleasing(write, keptBlockCount);
   }
 
   /** Runs `write`, and repeats it with more released space while it lacks space. */

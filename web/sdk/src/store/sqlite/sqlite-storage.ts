@@ -1,6 +1,7 @@
 import { describeError, NomadtreeError } from "../../model/errors.js";
+import { formatCacheName } from "../chunk-cache.js";
 import { LocalLocks } from "../local-locks.js";
-import { RESERVE_NAME, SpaceReserve } from "../space-reserve.js";
+import { isOutOfSpace, RESERVE_NAME, SpaceReserve } from "../space-reserve.js";
 import type {
   Batch,
   Cache,
@@ -53,7 +54,16 @@ export class SqliteStorage extends LocalLocks implements Storage {
       await createDirectory();
       this.#lock = this.directory.openDatabase(LOCK_NAME);
       this.#lock.execute("PRAGMA journal_mode = MEMORY; BEGIN EXCLUSIVE");
-      await this.#reserve.runOpen(() => this.#openRecords());
+      await this.#reserve
+        .runOpen(() => this.#openRecords())
+        .catch(async (error: unknown) => {
+          if (!isOutOfSpace(error)) {
+            throw error;
+          }
+          // A migration or a repair copies the outbox, which matters more than downloaded data.
+          await this.#eraseReplicas();
+          await this.#reserve.runOpen(() => this.#openRecords());
+        });
       // The next open repeats it after a failure.
       if (await this.hasPendingErasure()) {
         await this.#replacedFiles.erase().catch(() => undefined);
@@ -162,6 +172,14 @@ export class SqliteStorage extends LocalLocks implements Storage {
     await Promise.all([endOutage(directory), deleteFile(directory, COPY_NAME)]);
     if (!names.includes(MARKER_NAME)) {
       await directory.getSubdirectory(MARKER_NAME).write(new Map());
+    }
+  }
+
+  async #eraseReplicas(): Promise<void> {
+    for (const name of await this.directory.listKeys()) {
+      if (name.startsWith(formatCacheName(""))) {
+        await this.directory.getSubdirectory(name).erase();
+      }
     }
   }
 
