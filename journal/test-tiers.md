@@ -29,7 +29,8 @@ linters, during which most cores idle. Beside other work at a load near 280 it t
 ## The back office in the simulation
 
 Its requests block on virtual threads, and a rewrite as futures would have doubled their code. The simulation gives those threads its own scheduler instead, through a constructor that the JDK does not export.
-Two seeds at a time deadlocked on the log's lock, because one simulation then woke a thread of the other, so they run in turn.
+Two seeds at a time deadlocked on the log's lock, because one simulation then woke a thread of the other, so they run in turn. With `synchronized` for that, one run hung with
+a monitor that no thread held: a virtual thread that unmounts probably takes its carrier's monitors with it.
 
 The first 60 seeds found a wrong answer. Of two overlapping retries from the inbox, the second listed the first one's node as a conflict, and no resolution. It had read the resolution before its snapshot, and now reads it afterwards. A revert had the same fault, and answered `unchanged`.
 

@@ -16,6 +16,8 @@ import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 
 /**
  * One seeded run of the JSON API under faults. Orders are committed, reverted, or refused and
@@ -26,6 +28,13 @@ final class OfficeScenario {
   private static final int NODE_COUNT = 3;
   private static final int ORDER_COUNT = 30;
   private static final int TIMEOUT_MILLIS = 600_000;
+
+  /**
+   * One seed runs at a time: a simulated thread that waits for another seed's lock, such as the
+   * log's, would be woken from outside its simulation. It is no monitor, because a carrier of
+   * virtual threads must hold none.
+   */
+  private static final Lock RUN_LOCK = new ReentrantLock();
 
   private final Simulation simulation;
   private final Random random;
@@ -51,16 +60,17 @@ final class OfficeScenario {
             SimulatedCluster.archiveTo(new MemoryObjectStore(simulation)));
   }
 
-  /**
-   * Throws if a check fails. Returns the hash of the simulation's trace. One seed runs at a time,
-   * because a simulated thread that waits for another seed's lock, such as the log's, would be
-   * woken from outside its simulation.
-   */
-  static synchronized long run(long seed) {
-    OfficeScenario scenario = new OfficeScenario(seed);
-    scenario.runOrders();
-    scenario.checkResults();
-    return scenario.simulation.getTraceHash();
+  /** Throws if a check fails. Returns the hash of the simulation's trace. */
+  static long run(long seed) {
+    RUN_LOCK.lock();
+    try {
+      OfficeScenario scenario = new OfficeScenario(seed);
+      scenario.runOrders();
+      scenario.checkResults();
+      return scenario.simulation.getTraceHash();
+    } finally {
+      RUN_LOCK.unlock();
+    }
   }
 
   private void runOrders() {
