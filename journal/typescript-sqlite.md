@@ -32,3 +32,38 @@ The replica has its own file, so that damage, a full disk and `resetCache` never
 
 `MemoryStorage` and custom storages have no SQLite, so the chunk log stays for them, as Java keeps its `MemoryReplica`. It is also the migration: an earlier
 log is replayed as before, copied into a file, and deleted by the write that names the file.
+
+## The outbox
+
+A browser keeps its records in IndexedDB, [encrypted](browser-erasure.md). Node.js and React Native share `SqliteStorage`.
+
+| Question | Choice |
+|---|---|
+| How to read a damaged file | Each row is a frame with a marker, its key and a checksum, and fits into a page. A search for markers replaces a parser of SQLite's format, and tries each single bit of a bad frame |
+| Which journal | A persistent rollback journal. A write-ahead log needs fewer syncs, but one damaged frame silently drops all later commits |
+| A sync that fails | A new connection rolls back. If only the journal's last sync failed, the write has committed, and a further commit makes that durable. `failed-writes.test.ts` injects each failure with `strace` |
+| Where the state record is | Twice. With one copy, the ported test of bad last pages lost the replica, which LevelDB's older versions of the record had kept |
+| The lock | SQLite locks the file `LOCK`, as LevelDB did, so the lock also excludes an earlier SDK. A directory named `CURRENT` makes that SDK fail afterwards |
+
+The migration reads LevelDB's files itself and merges them by sequence number, so it needs neither LevelDB nor the code that repaired its files.
+
+## Figures
+
+[Performance](../docs/reference/performance.md#the-typescript-store) has the manager's store. All runs were on a busy machine, so they prove no gain, and none alternated with the former store.
+
+| Change or probe | Result |
+|---|---|
+| Binding values through the C functions instead of the wrappers, in Chromium, 510,000 nodes | 18.8 s before and 10.6 s after, one run each |
+| A synchronous request for a slice of a blob | 4.1 ms for 8 KiB and 5.2 ms for 64 KiB, at a load of 95. Blocks therefore have 64 KiB |
+| One URL for each segment, with a `Range` header | 5.4 and 6.7 ms. Rejected |
+| Reusing one `XMLHttpRequest`, or copying its text at once | No clear effect on memory |
+
+Node.js meets both goals. **Chromium misses them.**
+
+- Memory: 500 requests of 64 KiB, with no SDK, grew the renderer by 100 to 170 MB. Smaller requests for random reads would leave less garbage.
+- Opening: 1.3 to 1.8 s with 3 territories and 2.5 to 5.6 s with 50. It was not profiled. It compiles SQLite, gets a handle for each segment of 4 MB, and opens a database
+  with a read-write transaction for each read of a cache. An idle machine has not been measured.
+- A read without that cost needs the device in a worker, on OPFS.
+
+A quota of 5.8 MB failed once in four runs of its test. The output that names the step was lost; by arithmetic, the key and two versions of the pages left a download almost no
+space beside the reserve. The key now counts against the reserve.
