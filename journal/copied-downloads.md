@@ -15,7 +15,7 @@ The download was 1.07 of a sync's 6.76 ms in a profile of `bench/measure-sync`. 
 
 ## Result
 
-**The goal is missed: the download costs about three quarters of what it did.** Each column is one profile on a busy machine, where the same compression took 0.19, 0.23 and 0.27 ms.
+**The goal is missed: the download costs about four fifths of what it did.** Each column is one profile on a busy machine, where the same compression took 0.19, 0.23 and 0.27 ms.
 So the later columns are scaled by that ratio, and prove no gain. Unscaled, their sums are 1.17 and 1.16 ms, of 8.46 and 8.53 for the whole sync.
 
 | Part, ms | Before | With the first three changes | With all | Change |
@@ -29,6 +29,8 @@ So the later columns are scaled by that ratio, and prove no gain. Unscaled, thei
 | Compression | 0.19 | 0.19 | 0.19 | None |
 | Tasks, calls, cursor and frames | 0.23 | 0.25 | 0.22 | None |
 | **Sum** | **1.07** | **0.98** | **0.81** | |
+
+A further profile lacked only the copy of new accounts. Scaled likewise, its walks took 0.11 ms and its sum was 0.94. So that copy gains about 0.06 ms by itself, and the other 0.07 ms between the two sums is noise.
 
 That workload's accounts are tiny. A reassigned account of the real size outweighs the rest of its download, so the walk was also measured alone: 300 accounts with 300 orders of 7 lines,
 260 KB each, from RocksDB with empty caches in the heap. Six warm rounds took 6.7 to 8.3 ms of CPU for an account before `InsertedSubtree`, and 2.4 to 3.2 ms with it. Compressing one takes 0.85 ms.
