@@ -60,3 +60,32 @@ long polling and a filter, which are here, and webhooks, which are not. With
 [PowerSync](https://docs.powersync.com/handling-writes/write-path/overview) and
 [Replicache](https://doc.replicache.dev/byob/dynamic-pull) the back office owns the database and
 queries it directly. Here it has subtree reads and the feed, and no query language.
+
+## From stored bytes to the reply
+
+One consumer added 5.6 ms of CPU to a sync of 53 events, and the goal is 1 ms. The table has one profile of `bench/measure-sync --feed` for each build, on a
+busy machine whose host was slower during the first. It counts only stacks in the feed's code, in ms for each sync, without sockets, TLS and garbage collection.
+
+| Part | Before | After | Change |
+|---|---|---|---|
+| The shards read their chunks | 1.25 | 0.34 | A chunk was decompressed and parsed about three times: for the keys, for the page, and for the next page's keys. `ChunkCache` keeps it, and `EncodedTransaction` finds the timestamps without parsing |
+| Parsing the transactions | 0.92 | 0.18 | Twice into protobuf messages, and now once with the coordinator's `TransactionReader` |
+| Paths and JSON | 1.85 | 0.66 | One generator for the page, in place of a tree and a generator for each event. `StableLocations` shares escaped paths between events |
+| Headers | 0.68 | 0.25 | An `ensure` states its node's position, so half of the lookups are gone |
+| All, with the rest | 4.94 | 1.60 | |
+
+A commit with a move, a merge, a fallback or a redirect still becomes a message first. Both kinds then go through the same locator and writer.
+
+| Option | Why not |
+|---|---|
+| Shards send the compressed chunks, in one round | The node needs each shard's first timestamp, so it would hold a chunk of every shard. The keys bound a page's memory at any shard count |
+| A JSON writer without Jackson | The whole writer is 0.4 ms, and much of that is cache misses on the decoded page |
+| Headers cached between pages | A filtered feed does not see the moves that would invalidate them |
+
+The benchmark had also counted the consumer's last wait of 4 s, in which the leaders stored their heads. That overstated the cost, and the wait is gone.
+
+### A waiting reader started rounds of the archive
+
+Each request first asked for an urgent round up to the present, even if its cursor was minutes behind. On 48 servers with 192 shards a round took 0.37 s, and
+rounds ran three times a second instead of twice. Each logs a ceiling on every shard, which was most of the cluster's log entries at 50 syncs a second. A waiting
+reader now takes what is archived, and otherwise waits for an ordinary round. Under load an event can arrive up to 0.5 s later. This was not measured at that size again.

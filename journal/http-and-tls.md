@@ -53,3 +53,30 @@ The last pair is the fair one: 0.4 ms less in HTTP, and 0.2 between nodes. The f
 
 Of 1.5 ms on a busy machine: the native handshake 0.4, the kernel about 0.3, decoding the request 0.11, the token 0.06, and starting the sync 0.1.
 The rest is Netty's channel and TLS handler, with no item above 0.07. A device that keeps its connection pays none of the handshake.
+
+## A second attempt on all that surrounds a commit
+
+The goal was 1.8 ms for HTTP, the peers, Raft, the log, the pool, the archive and garbage collection together. **It is missed, and nothing was changed.**
+One profile of `bench/measure-sync` on a busy machine, with 6.76 ms for a sync, has 2.5 ms there:
+
+| Part | ms | What stands in the way |
+|---|---|---|
+| HTTP and TLS | 0.99 | The native handshake is 0.30, and decoding the request 0.12. No other item exceeds 0.05 |
+| Peer connections | 0.39 | 8 writes and 4 reads. An entry is serialized once, and shared by the log and both followers. Most of the cost follows the bytes |
+| The pool and the timer | 0.30 | 25 tasks and 5 wake-ups |
+| The log | 0.26 | 1.1 commits. The second fsync is 0.05, and [cannot go](commit-latency.md#why-a-commit-keeps-its-second-fsync) |
+| Garbage collection | 0.22 | With 15,000 devices it is 0.89: the old generation stays above the threshold, and a marking cycle of 6 million objects runs for each 7,500 syncs |
+| Raft, RPC, the archive's uploads and the rest | 0.35 | A commit index already waits for the next entry |
+
+A sync's entries were 29 KB for the decision, 9 KB for the finishes and 1.3 KB for the prepares. Heads and segments added up to 120 KB in some seconds. A KB costs
+about 7 µs in TLS, sockets and logs, so smaller entries gain more than any change below them.
+
+| Option | Measured | Why not |
+|---|---|---|
+| `O_DIRECT` for the log | A record of 70 KB: 54, 52 and 53 µs of CPU, against 33, 30 and 32. The marker: 29 against 26 | 1% of a sync, and a restart would read the whole log from the disk |
+| `O_DSYNC` in place of the call | 2 µs less | |
+| Promoting survivors after one collection | 0.24 and 0.25 ms of pauses' CPU, against 0.27 | G1 already does so in about half of the collections |
+| [Compiling without speculation](jvm-warm-up.md#deoptimization-at-the-start-of-a-storm) | | Slower code |
+
+On 48 servers, connecting and transferring took 21 ms of a sync's 75, about five round trips. By arithmetic two of them are TCP's slow start for a reply of 48 KB, which only
+the host's `initcwnd` can change. That was not measured.

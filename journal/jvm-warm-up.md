@@ -143,3 +143,16 @@ its neighbors, which was drift.
 
 At a load average near 300, `WarmUpTest` failed with "shard 1 has no reachable leader". The sample devices repeated a sync after `UNAVAILABLE`, and the upload of the sample tree did not, so one election
 ended the warm-up. That upload is now repeated too. The cause comes from reading: it is the only request outside the devices' loop.
+
+## Deoptimization at the start of a storm
+
+In `bench/measure-sync --warm-up-seconds 45`, a node discards about 700 compiled methods while the tree is loaded, and 100 more in the storm's first seconds. Later, only 4% of the
+samples are in code of the interpreter or C1. One run of each option on a busy machine, with 8,000 syncs. The HTTP threads, which are mostly native code, show the host's speed.
+
+| Option | Compiler, ms for each sync: first 800; all | Workers' CPU over that of the HTTP threads |
+|---|---|---|
+| Default | 9.4; 1.9 | 5.4 |
+| `PerMethodTrapLimit=2` | 8.7; 1.6 | 5.4 |
+| `PerMethodTrapLimit=0` and `PerBytecodeTrapLimit=0` | 5.1; 0.8 | 5.9 |
+
+Without speculation the compiler saves about 8 CPU seconds once, and the workers lose about 0.5 ms on every sync. That is a loss beyond 16,000 syncs, so the defaults stay.

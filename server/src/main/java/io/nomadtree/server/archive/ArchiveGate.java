@@ -102,14 +102,14 @@ public final class ArchiveGate {
   }
 
   /**
-   * Yields the timestamp up to which the feed may deliver: {@code latest} once that is archived, or
-   * a lower one after a timeout.
+   * Yields the timestamp up to which the feed may deliver, which is at most {@code latest}. It
+   * waits until {@code required} is archived, or for a timeout.
    */
-  public CompletableFuture<Long> limitFeed(long latest, boolean isUrgent) {
+  public CompletableFuture<Long> limitFeed(long required, long latest, boolean isUrgent) {
     if (!hasArchive() || !settings.gate().holdsFeed() || latest <= archivedTimestamp.get()) {
       return CompletableFuture.completedFuture(latest);
     }
-    return awaitResponse(() -> requestManifest(router, latest, isUrgent))
+    return awaitResponse(() -> requestManifest(router, required, isUrgent))
         // The root's leader answers this at once, with its last manifest.
         .thenCompose(
             isArchived ->

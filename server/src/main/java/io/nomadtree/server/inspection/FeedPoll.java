@@ -15,13 +15,16 @@ import java.util.concurrent.CompletableFuture;
 public final class FeedPoll {
   /**
    * Between two pages of a reader that waits, unless it is behind. A page closes a range on every
-   * shard and starts a round of the archive, which costs more than a few events do.
+   * shard, which costs more than a few events do.
    */
   private static final long MIN_INTERVAL_MILLIS = 200;
 
-  /** Yields the timestamp up to which the feed may deliver, which is at most {@code latest}. */
+  /**
+   * Yields the timestamp up to which the feed may deliver. It is at most {@code latest}, and at
+   * least {@code required} unless the archive is late.
+   */
   public interface Gate {
-    CompletableFuture<Long> limitFeed(long latest, boolean isUrgent);
+    CompletableFuture<Long> limitFeed(long required, long latest, boolean isUrgent);
   }
 
   private final ReadServices reads;
@@ -32,6 +35,7 @@ public final class FeedPoll {
   private final long waitMillis;
   private final long deadlineMillis;
   private long latest;
+  private long noticedClock;
   private long lastPageMillis;
 
   /** Only a request that does not wait confirms that its page has every acknowledged commit. */
@@ -53,15 +57,16 @@ public final class FeedPoll {
 
   /** Yields the first verdicts after {@code position}. */
   public CompletableFuture<FeedPage> readFirstPage(long position) {
-    ClusterTime time = reads.clock().getTime();
-    long ageMillis = time.estimateUnixMillis() - time.getDateMillis(position);
     long pauseMillis =
-        Math.clamp(MIN_INTERVAL_MILLIS - ageMillis, 0, Math.min(waitMillis, MIN_INTERVAL_MILLIS));
+        Math.clamp(
+            MIN_INTERVAL_MILLIS - getAgeMillis(position),
+            0,
+            Math.min(waitMillis, MIN_INTERVAL_MILLIS));
     return (waitMillis == 0
             ? reads.clock().probeAll()
             : Futures.delay(reads.router().getScheduler(), pauseMillis)
                 .thenCompose(_ -> guessLatest()))
-        .thenCompose(timestamp -> readPage(position, timestamp, /* isUrgent= */ true));
+        .thenCompose(timestamp -> readPage(position, timestamp));
   }
 
   /** Yields true once a verdict can follow {@code position}, or false at the deadline. */
@@ -76,13 +81,13 @@ public final class FeedPoll {
         .thenApply(
             clock -> {
               reads.clock().observe(clock);
+              noticedClock = clock;
               return clock > position;
             });
   }
 
   public CompletableFuture<FeedPage> readNextPage(long position) {
-    return guessLatest()
-        .thenCompose(timestamp -> readPage(position, timestamp, /* isUrgent= */ false));
+    return guessLatest().thenCompose(timestamp -> readPage(position, timestamp));
   }
 
   /** Returns whether the last page was cut off before what the feed could have delivered. */
@@ -94,8 +99,11 @@ public final class FeedPoll {
     return CompletableFuture.completedFuture(LatestRead.guessTimestamp(reads.clock()));
   }
 
-  private CompletableFuture<FeedPage> readPage(long position, long timestamp, boolean isUrgent) {
-    return gate.limitFeed(timestamp, isUrgent)
+  private CompletableFuture<FeedPage> readPage(long position, long timestamp) {
+    // A waiting reader takes what the archive has, and follows its ordinary rounds.
+    long required =
+        waitMillis == 0 ? timestamp : Math.min(Math.max(position + 1, noticedClock), timestamp);
+    return gate.limitFeed(required, timestamp, /* isUrgent= */ waitMillis == 0)
         .thenCompose(
             through -> {
               latest = through;
@@ -111,6 +119,11 @@ public final class FeedPoll {
                       FeedPage.newBuilder().setAfter(position).setThrough(position).build())
                   : reads.runBudgeted(calls -> FeedMerger.readPage(calls, subject, query));
             });
+  }
+
+  private long getAgeMillis(long position) {
+    ClusterTime time = reads.clock().getTime();
+    return time.estimateUnixMillis() - time.getDateMillis(position);
   }
 
   private long getNowMillis() {

@@ -8,6 +8,8 @@ import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.protocol.Verdict;
 import io.nomadtree.server.archive.ArchiveSettings;
 import io.nomadtree.server.archive.ArchiveSettings.GatePolicy;
+import io.nomadtree.server.inspection.FeedPoll;
+import io.nomadtree.server.proto.FeedPage;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -104,9 +106,33 @@ final class ArchiveGateScriptTest extends ArchiveTestBase {
     assertThat(limitFeed(unarchived)).isEqualTo(unarchived);
   }
 
+  @Test
+  void waitingReaderGetsArchivedEventsWithoutANewRound() {
+    long position = commit(rep).getTimestamp();
+    long archived = commit(rep).getTimestamp();
+    checker.awaitCaughtUp();
+    simulation.runFor(200);
+    store.setDown(true);
+    commit(rep);
+    FeedPoll poll =
+        new FeedPoll(
+            getNode().getReadServices(),
+            getNode().getNotices(),
+            getNode().getArchiveGate()::limitFeed,
+            "",
+            /* maxCount= */ 100,
+            /* waitMillis= */ 10_000);
+    long startMillis = simulation.getNowMillis();
+
+    FeedPage page = simulation.await(poll.readFirstPage(position), 60_000);
+
+    assertThat(simulation.getNowMillis() - startMillis).isLessThan(100);
+    assertThat(ShardedTestBase.listTimestamps(page)).containsExactly(archived);
+  }
+
   private long limitFeed(long latest) {
     return simulation.await(
-        getNode().getArchiveGate().limitFeed(latest, /* isUrgent= */ true), 60_000);
+        getNode().getArchiveGate().limitFeed(latest, latest, /* isUrgent= */ true), 60_000);
   }
 
   private void configureGate(GatePolicy policy) {
