@@ -204,9 +204,20 @@ public final class DirtyPartitions {
     addTask(new Task(placementKey, null, false));
   }
 
-  /** Asks for the head of {@code partition} to be stored, if it is dirty. */
+  /**
+   * Asks for the head of {@code partition} to be stored, if it is dirty. A head costs more than a
+   * few gets, so one that lacks few records is stored only for new rows, and only without a
+   * backlog.
+   */
   synchronized void recordEviction(Partition partition) {
-    if (dueTasks.size() < MAX_EVICTED_COUNT && contains(partition.getPlacementKey())) {
+    long[] records = listRecords(partition.getPlacementKey());
+    boolean isWorthwhile =
+        records == null
+            || records.length >= MAX_LISTED_RECORD_COUNT / 2
+            || (records.length > 0
+                && partition.hasLoadedRows()
+                && dueTasks.size() < MAX_EVICTED_COUNT / 16);
+    if (isWorthwhile && dueTasks.size() < MAX_EVICTED_COUNT) {
       addTask(new Task(partition.getPlacementKey(), partition, false));
     }
   }

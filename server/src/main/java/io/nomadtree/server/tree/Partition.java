@@ -29,6 +29,7 @@ final class Partition extends Rows {
   private volatile @Nullable LoadedHead head;
   private volatile long lastBatchNumber;
   private volatile boolean isEvicted;
+  private volatile boolean hasLoadedRows;
 
   /** Until then only the loading thread uses the rows. */
   private boolean hasRows;
@@ -59,6 +60,11 @@ final class Partition extends Rows {
 
   boolean isEvicted() {
     return isEvicted;
+  }
+
+  /** Returns whether a reader has added rows from the index, which no record brings back. */
+  boolean hasLoadedRows() {
+    return hasLoadedRows;
   }
 
   void markEvicted() {
@@ -170,6 +176,7 @@ final class Partition extends Rows {
   synchronized void addRows(long batchNumber, Consumer<Rows> addition) {
     if (lastBatchNumber <= batchNumber) {
       addition.accept(this);
+      hasLoadedRows = true;
     }
   }
 
