@@ -127,6 +127,15 @@ The median gained one round trip and not two, because the download still confirm
 With rules and 100,000 products, the first run of `bench/measure-failover distant-regions` had a median of 16 s, and no sync ended in its first 15 s. A node loaded the prices that
 it lacked for one upload at a time, a round trip each, while those uploads held their locks. With one load for all waiting uploads, the median was 356 ms and the p99 605 ms.
 
+## Prices beside the first round
+
+On 48 servers, each node serves a sync a second, and its cache of prices never fills. A storm there had 12,000 further rounds for 31,729 decisions, and about 11,000 calls to the price list's shard.
+Only the evaluation knows the paths, and so which rules apply. But the names of a copy's fields need no path, so an upload now starts that load beside its first round.
+It does so only within 16 uploads of a miss, since a warm cache would pay for each lookup twice. Nothing waits for it, so a shard that no rule needs cannot delay the upload.
+
+The load itself took two round trips, because it read at the present, which needs a logged ceiling. It now reads at the last logged timestamp.
+An upload with an uncached price in `RoundTripScriptTest` takes 3 round trips with both changes, and 4 with either alone. The gain on real servers has not been measured.
+
 ## A window for batches
 
 The goal was to cut the peers, Raft, the log and the scheduling from 1.7 to 0.7 ms of a sync. **It is missed.** In one profile of `bench/measure-sync` on a busy machine, they were 23.7% of the CPU:

@@ -3,8 +3,11 @@ package io.nomadtree.core.rules;
 import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.core.TransactionIds;
 import io.nomadtree.core.TreePaths;
+import io.nomadtree.core.codec.InsertedFields;
+import io.nomadtree.protocol.CopySource;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.FieldRule;
+import io.nomadtree.protocol.Reference;
 import io.nomadtree.protocol.Rule;
 import io.nomadtree.protocol.RuleSet;
 import io.nomadtree.protocol.Value;
@@ -16,6 +19,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiConsumer;
 
 /**
  * A rule set as a deterministic automaton over names, so that a path costs one lookup for each name
@@ -36,6 +40,9 @@ public final class CompiledRules {
   /** The intersection for each field name, whatever its path. */
   private final Map<String, CounterConstraint> counterConstraints = new HashMap<>();
 
+  /** Those of all copies, whatever their paths. */
+  private final Set<CopySource> copySources = new LinkedHashSet<>();
+
   /** Takes the rules of one token. Throws {@code LIMIT_EXCEEDED} if they need too many states. */
   public CompiledRules(RuleSet source) {
     this.source = source;
@@ -49,6 +56,9 @@ public final class CompiledRules {
             field.getName(),
             new FieldConstraint(rule, field).getCounterConstraint(),
             CounterConstraint::intersect);
+        if (field.hasCopyOf()) {
+          copySources.add(field.getCopyOf().toBuilder().clearPaths().build());
+        }
       }
     }
     Map<StateKey, PathRules> states = new HashMap<>();
@@ -76,6 +86,19 @@ public final class CompiledRules {
   public CounterConstraint getCounterConstraint(String field, Value delta) {
     CounterConstraint constraint = counterConstraints.get(field);
     return constraint == null ? CounterConstraint.NONE : constraint.selectForDelta(delta);
+  }
+
+  /**
+   * Passes the pinned references of an insert that a copy can name, each with its source field. It
+   * needs no path, so the first round of a commit can load them.
+   */
+  public void forEachCopySource(InsertedFields fields, BiConsumer<Reference, String> action) {
+    for (CopySource copy : fields.hasPinnedReference() ? copySources : Set.<CopySource>of()) {
+      Reference reference = fields.findValue(copy.getReference()).getReference();
+      if (reference.getPinned()) {
+        action.accept(reference, copy.getField());
+      }
+    }
   }
 
   boolean hasRenaming(String name, String newName) {

@@ -277,6 +277,7 @@ public final class Coordinator {
         && (!upload.isComplete() || upload.context().getUpdatedDevice(false) == null)) {
       result.complete(upload.createResponse(List.of(), null).build());
     } else {
+      Planner.prefetchSources(upload.chunk(), upload.context());
       runAttempt(upload, AttemptPlan.FIRST, result);
     }
   }

@@ -9,6 +9,7 @@ import io.nomadtree.protocol.Operation;
 import io.nomadtree.protocol.Value;
 import io.nomadtree.server.proto.LockMode;
 import io.nomadtree.server.rpc.ShardMap;
+import io.nomadtree.server.rules.SourceLoader;
 import io.nomadtree.server.shard.Lock;
 import io.nomadtree.server.shard.LockKey;
 import io.nomadtree.server.tree.Cell;
@@ -58,6 +59,31 @@ final class Planner {
       }
     }
     return planner.needs;
+  }
+
+  /**
+   * Starts to load the sources of copies beside the first round, which spares a cold cache the
+   * second. Nothing waits for that, because no rule need apply at the paths of these inserts.
+   */
+  static void prefetchSources(List<QueuedTransaction> chunk, UploadContext upload) {
+    CompiledRules rules = upload.getRules();
+    SourceLoader sources = upload.sources();
+    if (chunk.isEmpty() || rules.isEmpty() || !sources.expectsMiss()) {
+      return;
+    }
+    for (QueuedTransaction queued : chunk) {
+      for (DecodedOperation operation : queued.operations()) {
+        if (operation instanceof DecodedOperation.Insertion insertion) {
+          rules.forEachCopySource(
+              insertion.fields(),
+              (reference, field) -> {
+                long timestamp = RuleFacts.getPinnedTimestamp(reference, queued.base());
+                var _ = sources.findSource(NodeId.of(reference.getNode()), field, timestamp);
+              });
+        }
+      }
+    }
+    var _ = sources.loadMissing();
   }
 
   private void planInsertion(DecodedOperation.Insertion insertion) {

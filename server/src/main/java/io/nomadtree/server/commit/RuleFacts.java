@@ -67,8 +67,11 @@ record RuleFacts(
 
   @Override
   public long getSourceTimestamp(Reference reference, boolean isAtBase) {
-    long base = chain.getBase();
-    return isAtBase ? base : Math.clamp(reference.getPinnedTimestamp(), 0, base);
+    return isAtBase ? chain.getBase() : getPinnedTimestamp(reference, chain.getBase());
+  }
+
+  static long getPinnedTimestamp(Reference reference, long base) {
+    return Math.max(0, Math.min(reference.getPinnedTimestamp(), base));
   }
 
   @Override

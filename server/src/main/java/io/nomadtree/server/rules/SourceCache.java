@@ -24,6 +24,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +40,9 @@ public final class SourceCache {
 
   /** All uploads that miss the cache wait for a load, and a cold page takes about 10 ms. */
   private static final int MAX_NEIGHBOR_PAGES_PER_LOAD = 4;
+
+  /** So many uploads after a miss look up their sources twice, which a warm cache does not need. */
+  private static final int PREFETCHED_UPLOAD_COUNT = 16;
 
   /** One source field at one timestamp. */
   record Key(NodeId node, String field, long timestamp) {}
@@ -56,6 +60,7 @@ public final class SourceCache {
   }
 
   private final ShardRouter router;
+  private final AtomicInteger prefetchCredit = new AtomicInteger(PREFETCHED_UPLOAD_COUNT);
   private final SourcePageCache pages = new SourcePageCache();
   private final Map<Long, Partition> partitions = new ConcurrentHashMap<>();
 
@@ -69,6 +74,11 @@ public final class SourceCache {
 
   public SourceCache(ShardRouter router) {
     this.router = router;
+  }
+
+  /** Counts one upload, and returns whether one of the last few has missed the cache. */
+  boolean expectsMiss() {
+    return prefetchCredit.get() > 0 && prefetchCredit.getAndDecrement() > 0;
   }
 
   public void clear() {
@@ -93,6 +103,7 @@ public final class SourceCache {
   /** Puts the source of each of {@code keys} into {@code results}, which must be thread-safe. */
   CompletableFuture<?> load(
       Collection<Key> keys, long knownPast, Map<Key, RuleTree.Source> results) {
+    prefetchCredit.set(PREFETCHED_UPLOAD_COUNT);
     return router.route(
         shardMap ->
             Futures.collect(

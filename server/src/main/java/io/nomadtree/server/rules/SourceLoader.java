@@ -43,6 +43,11 @@ public final class SourceLoader {
     return source;
   }
 
+  /** Returns whether it pays to look up the sources before the evaluation. Call it once. */
+  public boolean expectsMiss() {
+    return cache.expectsMiss();
+  }
+
   public CompletableFuture<?> loadMissing() {
     if (missing.isEmpty()) {
       return CompletableFuture.completedFuture(null);

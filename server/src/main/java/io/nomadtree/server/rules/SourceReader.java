@@ -2,6 +2,7 @@ package io.nomadtree.server.rules;
 
 import com.google.protobuf.ByteString;
 import io.nomadtree.core.NodeId;
+import io.nomadtree.server.proto.ShardCounters;
 import io.nomadtree.server.proto.SourceAnswer;
 import io.nomadtree.server.proto.SourceHistory;
 import io.nomadtree.server.proto.SourceInterval;
@@ -64,9 +65,11 @@ public final class SourceReader {
             .mapToLong(SourcePartitionQuery::getPlacementKey)
             .toArray();
     // The versions below the horizon are gone, so an older timestamp is read at the horizon.
-    long minimum =
-        Math.max(query.getMinimumTimestamp(), leadership.getState().getCounters().getHorizon());
-    long preferred = Math.max(minimum, query.getPreferredTimestamp());
+    ShardCounters counters = leadership.getState().getCounters();
+    long minimum = Math.max(query.getMinimumTimestamp(), counters.getHorizon());
+    // A higher timestamp than the logged ones would wait for the log, and no upload needs it yet.
+    long logged = Math.max(counters.getCeiling(), counters.getClock());
+    long preferred = Math.max(minimum, Math.min(query.getPreferredTimestamp(), logged));
     return gate.admit(minimum, partitions)
         .thenCompose(_ -> gate.admit(preferred))
         .thenApplyAsync(

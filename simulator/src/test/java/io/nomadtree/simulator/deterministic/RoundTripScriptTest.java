@@ -2,6 +2,7 @@ package io.nomadtree.simulator.deterministic;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.nomadtree.client.NodeReference;
 import io.nomadtree.client.store.DeviceState;
 import io.nomadtree.client.store.MemoryStore;
 import io.nomadtree.client.sync.SyncSession;
@@ -11,6 +12,7 @@ import io.nomadtree.server.auth.Principal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -74,6 +76,46 @@ class RoundTripScriptTest extends ScriptedTestBase {
         }
       }
       durations.add(millis);
+    }
+
+    long medianMillis = durations.stream().sorted().toList().get(durations.size() / 2);
+    assertThat(medianMillis / ROUND_TRIP_MILLIS).as("of %s ms", durations).isEqualTo(3);
+  }
+
+  /** Each product is from another transaction, so no load brings the next one along. */
+  @Test
+  void uncachedPriceTakesNoRoundTripOfItsOwn() {
+    NodeId account = insertOnShard(2, west);
+    NodeId stock = insertOnShard(3, west);
+    NodeId prices = insertOnShard(1, NodeId.ROOT);
+    TransactionId setup = commit(office, tx -> tx.rename(prices, "prices"));
+    List<NodeId> products = new ArrayList<>();
+    while (products.size() < 31) {
+      commit(office, tx -> products.add(tx.insert(prices, "", Map.of("price", 5))));
+    }
+    RuleOperator.installRules(
+        simulation,
+        cluster,
+        1,
+        office.getDevice().findVerdict(setup),
+        "{'path':'/west/**','fields':{'price':{'copyOf':{'reference':'product','path':'/prices/*'}}}}");
+    rep = addDeviceOnShard(2);
+    rep.getDevice().subscribe("/");
+    rep.pinToNode(2);
+    sync(rep);
+    simulation.runFor(100_000);
+    simulation.getNetwork().setMinLatencyMillis(ROUND_TRIP_MILLIS / 2);
+
+    List<Long> durations = new ArrayList<>();
+    for (NodeId product : products) {
+      queue(
+          tx -> {
+            tx.insert(account, "", Map.of("price", 5, "product", NodeReference.pinned(product)));
+            tx.add(stock, "stock", -1);
+          });
+      long startMillis = simulation.getNowMillis();
+      upload(rep);
+      durations.add(simulation.getNowMillis() - startMillis);
     }
 
     long medianMillis = durations.stream().sorted().toList().get(durations.size() / 2);
