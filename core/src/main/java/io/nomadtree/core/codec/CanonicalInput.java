@@ -6,8 +6,8 @@ import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import com.google.protobuf.UnsafeByteOperations;
 import com.google.protobuf.WireFormat;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
-import java.util.Arrays;
 
 /**
  * A cursor in untrusted protobuf bytes that accepts only the canonical encoding: fields in
@@ -141,7 +141,7 @@ final class CanonicalInput {
     try {
       T message = parser.parseFrom(bytes, start, position - start);
       byte[] canonical = message.toByteArray();
-      require(Arrays.equals(canonical, 0, canonical.length, bytes, start, position));
+      require(ByteBuffer.wrap(canonical).equals(ByteBuffer.wrap(bytes, start, position - start)));
       return message;
     } catch (InvalidProtocolBufferException e) {
       throw new NotCanonicalException();
