@@ -98,7 +98,8 @@ No entry, state or recovery step is new. A node without a replica of the other s
 - **A lost disk.** The first draft argued that the follower's ack would have committed the entry. But a leader can offer, lose its disk, and rejoin while
   the append is in transit. It then votes for a log without the entry, and a dead leader would never have counted that ack. So a rejoin request closes the witness.
 - **Reads at the coordinator.** A participant can now apply before the home shard does. A lookup of the transaction then has to wait, so a confirmation includes the offered entries.
-- **Only between regions.** An offer makes a standby sync each entry. Below a log round of 15 ms there is none.
+- **Only between regions.** An offer makes a standby sync each entry. Below a log round of 15 ms there is none. A network of 2 ms would gain too, but the log round cannot tell it from a busy disk.
+- **Seeds.** A third of the `full` seeds now have 20 ms between the nodes. With witnesses forced on in all scenarios, 1,110 further seeds passed.
 
 ## The last units of a product
 
@@ -126,6 +127,11 @@ The median gained one round trip and not two, because the download still confirm
 
 With rules and 100,000 products, the first run of `bench/measure-failover distant-regions` had a median of 16 s, and no sync ended in its first 15 s. A node loaded the prices that
 it lacked for one upload at a time, a round trip each, while those uploads held their locks. With one load for all waiting uploads, the median was 356 ms and the p99 605 ms.
+That run prefetched 32 pages of prices with each load, and its first 8 s, which are not counted, had waits of up to 3.4 s.
+
+Three later runs had 4 pages for each load, and the changes of the next section. Their medians were 6,387, 373 and 4,704 ms, and their p99 22,015, 2,466 and 7,234 ms.
+The machine's load was 105 to 156, other work shared the nodes' cores, and the cores of the devices and the proxy were 89 to 95% busy. So they neither confirm the first figures
+nor exclude a regression. All runs passed the checker.
 
 ## Prices beside the first round
 
