@@ -33,3 +33,17 @@ The target of 2 s is missed. In each run the tables equalled a new copy afterwar
 - On busy cores, a page of about 8,000 events took 0.55 s from the request to the end of its parse, and the writer mostly waited. The next request now overlaps the parse. That gain was not measured by itself.
 - The PostgreSQL backend took about 1.2 s of CPU for 84,000 rows with their links, on busy cores. Formatting a batch and executing it do not overlap.
 - Which of the two limits the idle runs was not profiled. Next: overlap formatting with `COPY`, cache the links that an `ensure` repeats, and read several ranges of the feed at once.
+
+## A second attempt
+
+A replay of 4,000 syncs into empty tables, and one storm on 12 shared cores, both on a busy machine, showed four limits. Their gains were not measured separately.
+
+| Limit | Change |
+|---|---|
+| The command ran on the JVM's first compiler alone. The benchmark did not, because it embeds the mirror | Both compilers |
+| Each page waited for a round of the archive, and the node was idle during its transfer | [No such round](change-feed.md#a-waiting-reader-started-rounds-of-the-archive). The next request starts once the cursor has arrived |
+| A tree of each page, with a check for duplicate keys | One pass that keeps only the effects |
+| PostgreSQL waited while a whole `COPY` was formatted, and new links used `ON CONFLICT` | `COPY` in parts, also for links |
+
+A page of 8,900 events then took 0.2 s on the node, and 0.3 s to write. PostgreSQL's one backend is about three quarters of that, so it is the next limit.
+Several connections would need prepared transactions to keep the tables at one snapshot.
