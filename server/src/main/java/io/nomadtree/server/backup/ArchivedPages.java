@@ -1,5 +1,7 @@
 package io.nomadtree.server.backup;
 
+import java.util.HashMap;
+import java.util.Map;
 import com.google.protobuf.ByteString;
 import io.nomadtree.server.objectstore.ObjectStore;
 import io.nomadtree.server.proto.BackupRecord;
@@ -16,10 +18,23 @@ import org.jspecify.annotations.Nullable;
 /**
  * Reads the pages of a restore from this node's own archive. If that fails for any reason, the
  * response has {@code lacks_page}, and the command reads the page from its source.
- *
- * @param archive null if the node has none
+ * Confined to the shard's scheduler.
  */
-record ArchivedPages(Leadership leadership, Restorer restorer, @Nullable ObjectStore archive) {
+final class ArchivedPages {
+  private record Load(String name, KeyRange range) {}
+
+  private final Leadership leadership;
+  private final Restorer restorer;
+  private final @Nullable ObjectStore archive;
+  private final Map<Load, CompletableFuture<BackupResponse>> runningLoads = new HashMap<>();
+
+  /** {@code archive} is null if the node has none. */
+  ArchivedPages(Leadership leadership, Restorer restorer, @Nullable ObjectStore archive) {
+    this.leadership = leadership;
+    this.restorer = restorer;
+    this.archive = archive;
+  }
+
   /** Yields a response with the keys of the page's records. */
   CompletableFuture<BackupResponse.Builder> checkPage(String name) {
     return usePage(
@@ -35,10 +50,18 @@ record ArchivedPages(Leadership leadership, Restorer restorer, @Nullable ObjectS
                 leadership.getEnvironment().getBulkPool()));
   }
 
+  /** The command repeats a slow request, which then joins the first instead of adding to the load. */
   CompletableFuture<BackupResponse.Builder> restorePage(String name, KeyRange range) {
-    return usePage(
-        name,
-        page -> restorer.restorePage(page, range).thenApply(_ -> BackupResponse.newBuilder()));
+    Load load = new Load(name, range);
+    CompletableFuture<BackupResponse> response = runningLoads.get(load);
+    if (response == null) {
+      response =
+          usePage(name, page -> restorer.restorePage(page, range).thenApply(_ -> BackupResponse.newBuilder()))
+              .thenApply(BackupResponse.Builder::build);
+      runningLoads.put(load, response);
+      var _ = response.whenCompleteAsync((_, _) -> runningLoads.remove(load), leadership);
+    }
+    return response.thenApply(BackupResponse::toBuilder);
   }
 
   private CompletableFuture<BackupResponse.Builder> usePage(

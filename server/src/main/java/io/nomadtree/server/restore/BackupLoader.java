@@ -219,12 +219,14 @@ public final class BackupLoader {
     return Futures.collect(replies);
   }
 
+  KeyRange getShardRange(long placementKey) {
+    return Objects.requireNonNull(rangesByFirstKey.floorEntry(placementKey)).getValue();
+  }
+
   /** Returns the shards that store {@code record}. */
   Iterable<KeyRange> listRanges(BackupRecord record) {
     return record.hasPlacementKey()
-        ? List.of(
-            Objects.requireNonNull(rangesByFirstKey.floorEntry(record.getPlacementKey()))
-                .getValue())
+        ? List.of(getShardRange(record.getPlacementKey()))
         : rangesByFirstKey.values();
   }
 

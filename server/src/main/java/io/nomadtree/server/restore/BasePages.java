@@ -1,5 +1,14 @@
 package io.nomadtree.server.restore;
 
+import io.nomadtree.server.rpc.Futures;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.Objects;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.Queue;
+import java.util.ArrayList;
+import java.util.List;
 import com.google.protobuf.ByteString;
 import io.nomadtree.server.backup.BackupClient;
 import io.nomadtree.server.backup.BaseBackups;
@@ -19,6 +28,8 @@ import org.jspecify.annotations.Nullable;
  * alone decides that one is damaged. For one restore.
  */
 final class BasePages {
+  private static final int STREAMS_PER_SHARD = 2;
+
   private final ArchiveReader reader;
   private final @Nullable BackupClient client;
 
@@ -33,21 +44,39 @@ final class BasePages {
 
   /** Throws a {@code DamagedObjectException} if a page is missing or damaged. */
   void verifyPages(BaseBackup base) {
-    visitPages(base, this::verifyPage);
-  }
-
-  void loadPages(BaseBackup base, BackupLoader loader) {
-    visitPages(base, (name, _) -> loadPage(name, loader));
-  }
-
-  private void visitPages(BaseBackup base, BiFunction<String, Long, CompletableFuture<?>> visitor) {
-    String directory = BaseBackups.getDirectory(base.getStart());
     reader
         .awaiter()
-        .awaitAll(
-            base.getPageIdsList(),
-            reader.parallelism(),
-            id -> visitor.apply(BaseBackups.getPageName(directory, id), id));
+        .awaitAll(base.getPageIdsList(), reader.parallelism(), id -> verifyPage(getName(base, id), id));
+  }
+
+  /**
+   * A shard loads few of its own pages at a time. With one window for all, the pages of the slowest
+   * node would come to fill it, and then that node's heap.
+   */
+  void loadPages(BaseBackup base, BackupLoader loader) {
+    List<String> relayedNames = new ArrayList<>();
+    Map<KeyRange, Queue<String>> namesByShard = new LinkedHashMap<>();
+    for (long id : base.getPageIdsList()) {
+      String name = getName(base, id);
+      KeyRange range = rangesByName.get(name);
+      if (range == null) {
+        relayedNames.add(name);
+      } else {
+        namesByShard
+            .computeIfAbsent(loader.getShardRange(range.firstKey()), _ -> new ConcurrentLinkedQueue<>())
+            .add(name);
+      }
+    }
+    List<Queue<String>> streams =
+        Collections.nCopies(STREAMS_PER_SHARD, namesByShard.values()).stream()
+            .flatMap(Collection::stream)
+            .toList();
+    reader.awaiter().awaitAll(streams, reader.parallelism(), names -> loadQueuedPages(names, loader));
+    reader.awaiter().awaitAll(relayedNames, reader.parallelism(), name -> relayPage(name, loader));
+  }
+
+  private static String getName(BaseBackup base, long id) {
+    return BaseBackups.getPageName(BaseBackups.getDirectory(base.getStart()), id);
   }
 
   /** The IDs are random, so as keys they spread the pages over the shards. */
@@ -70,17 +99,22 @@ final class BasePages {
             });
   }
 
-  private CompletableFuture<?> loadPage(String name, BackupLoader loader) {
-    KeyRange range = rangesByName.get(name);
-    CompletableFuture<Boolean> isLoaded =
-        range == null
-            ? CompletableFuture.completedFuture(false)
-            : loader.loadArchivedPage(name, range);
-    return isLoaded.thenCompose(
-        isDone ->
-            isDone
-                ? CompletableFuture.completedFuture(null)
-                : readPage(name).thenCompose(loader::sendPage).thenAccept(_ -> {}));
+  private CompletableFuture<?> loadQueuedPages(Queue<String> names, BackupLoader loader) {
+    return Futures.repeat(
+        Runnable::run,
+        () -> {
+          String name = names.poll();
+          return name == null
+              ? CompletableFuture.completedFuture(false)
+              : loader
+                  .loadArchivedPage(name, Objects.requireNonNull(rangesByName.get(name)))
+                  .thenCompose(isLoaded -> isLoaded ? CompletableFuture.<Void>completedFuture(null) : relayPage(name, loader))
+                  .thenApply(_ -> true);
+        });
+  }
+
+  private CompletableFuture<Void> relayPage(String name, BackupLoader loader) {
+    return readPage(name).thenCompose(loader::sendPage).thenAccept(_ -> {});
   }
 
   private CompletableFuture<ByteString> readPage(String name) {
