@@ -14,12 +14,12 @@
 | Orders under heavy back-office activity | `4413cca` |
 | [The download's round](download-round.md) | Its first step against `d4b56c7`, as `ef38f6b` before a rebase; the scan's profile at `4408ae2` and the disturbances at `64489a6`, likewise |
 | Large inputs | `20d560d` |
-| Large data | Loaded at `c2c2b982`, which is `e84e1fe9` before a rebase, and its devices too. For the storms, the nodes were restarted at `3dfdff1f` |
+| Large data | `ccbbe15e`, with [the changes for that run](where-the-time-goes.md) |
 | Scaling out; the morning sync | `9d1a947e` |
 | A zone lost, on 12 servers | Nodes at `9d1a947e`, devices at `7dbfd1b8` |
 | Cold data | `9d1a947e`; reassigned accounts `b7abfe3f` |
 | Busy key account; repricing during a storm | `7f7c1545` |
-| Outage; backup and restore on six servers | `fef66642` |
+| Outage | `fef66642` |
 | Soak | `b7abfe3f`; with the old stored format `fef66642` |
 | Other features | `7dbfd1b8` against `f144a83` |
 

@@ -82,5 +82,12 @@ The nodes' `verdicts_total` was 0.13% above the history's counts, for commits an
 
 **What failed.** The servers were released for the budget before the coordinator reported its comparisons of the inbox and of the list of territories. `PartitionedChecker`
 then ran on the copied histories. An attempt to count traffic with 48 nodes on one machine of 8 cores never became stable: starved nodes took their links for failed, relayed, and lost leaderships.
-A second attempt, with commit `3b01d227`, heaps of 320 MB and 12 cores of a busy machine, loaded its data, but completed none of 1,000 syncs in the storm's first 85 s. It was stopped,
-and **its cause is unknown**. So `bench/count-traffic` has figures for at most 12 nodes.
+A second attempt, with commit `3b01d227`, heaps of 320 MB and 12 cores of a busy machine, loaded its data, but completed none of 1,000 syncs in the storm's first 85 s. It was stopped.
+
+The cause was no bug of the server. The line `storm:` precedes the counts of the idle cluster, of live updates and of a waiting consumer, and only then does the first device arrive. On an otherwise idle machine of 8 cores
+that took 50 s with 12 nodes and 74 s with 48. The 48 nodes then had a load average of up to 235, and needed 80 s for the 20 s of syncs. The tool now prints what it waits for.
+Starved nodes make their own load worse: each sync there came with 641 calls for the token endings, which ask more shards while none answers, and with 11,108 relayed messages or probes. That is open.
+[48 separate servers](where-the-time-goes.md) serve 667 syncs/s at 35% of their CPU.
+
+On such a machine, 1,024 shards started on 12 heaps of 512 MB in 25 s, with 165 MB live on the fullest, and passed the check of 1,000 syncs. With the archive, a sync there took 110 packets against 62 with 48 shards,
+and one `/v1/transact` 1,035 calls, because its reply waits for a round over all shards.

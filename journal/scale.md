@@ -139,3 +139,23 @@ which was not measured. The run with 300,000 devices had ten roots, so it does n
 
 Second are the costs that grow with the shards and peers. At 50 syncs/s on 24 servers, a sync took 157 ms and 188 packets,
 three times its share at 500, so most of that is a fixed cost. No run had more than 192 shards.
+
+## Cost model: 1 million devices, 3 TB, 100 nodes
+
+This replaces the unit costs above with those of [the run at full size](where-the-time-goes.md). Its storms at 50 and 667 syncs/s give a fixed and a marginal cost. Assumed: nodes of 8 cores,
+400 shards, and all devices within 600 s, which is 1,667 syncs/s. The products are arithmetic.
+
+| Resource | Unit cost | Demand | Share of the supply |
+|---|---|---|---|
+| CPU of the nodes | 0.13 cores for each node, and 27 ms for each sync | 58 cores | 7% |
+| Packets | 400 a second for each node, and 62 for each sync | 1,430 a second on each node | Small |
+| Disk reads | 16 to 27 for each sync | 270 to 450 a second on each node | Small |
+| Disk space | 0.53 bytes on each replica for each CSV byte | 48 GB on each node | |
+| Scans of the root's and the price list's shards | One each for each sync | 1,667 a second on two nodes | Under half of the 3,700 that such nodes of 4 cores served for 6 s |
+| A warehouse | 1,000 reps | 1.7 syncs/s, as in the measured storm of 600 s | |
+| **One feed consumer** | 53 events for each sync; 4,600 events a second | 88,000 events a second | **19 times the supply**: it would catch up after 3 hours |
+| The archive's store | Two objects a second for each shard; a base of 0.71 bytes for each CSV byte | 800 writes a second; 2.1 TB a day | 13 minutes for a base at the measured 26 MB/s of a server, if the store takes 2.6 GB/s |
+| Import | 159 s of the importers' CPU and 57 s of the nodes' for each GB | 133 and 48 core-hours | 20 minutes with 400 cores of importers |
+
+**The first bottleneck is the feed**, whose pages one consumer reads one after the other. Second is the tail: a sync's p99 follows the slowest of the machines that it and its warehouse touch,
+and more machines have a slower slowest one. CPU, disks and links are far from limiting.

@@ -2,10 +2,91 @@
 
 ## Questions for separate machines
 
-The main job has never run at full size: 2 million accounts with 300 GB of CSV need about 750 GB of disk for three replicas, and no one machine here has a tenth of that.
+The main job had never run at full size, because no one machine here holds three replicas of 300 GB.
 
 1. How long do the import, a cold start, the storms, a base backup and a restore take, and how far is each from the hardware's limit?
 2. Do the machines compute, send, read their disks or wait, and for what? Which are last, and why?
-3. Does a cluster of 48 nodes serve at all? On one busy machine it completed no sync.
+3. Does a cluster of 48 nodes serve at all? On one busy machine it had completed no sync.
 
-The smallest cluster that answers them has 48 servers, because each has 24 GB of free disk.
+## The run
+
+2 million accounts with 300.4 GB of CSV, 40,000 devices, TLS, rules, an archive in SeaweedFS on 15 machines, and a feed consumer. The 48 servers had 4 cores, 16 GiB,
+a heap of 6 GiB and 192 shards, in three zones. Twelve clients had 8 cores each. The build was `ccbbe15e` with the changes of this entry, and each row is one run.
+[bench/scale](../bench/scale/README.md#where-the-time-goes) has the steps and the script that prints these figures.
+
+The size was chosen for 0.84 stored bytes for each CSV byte. The build stored 0.53, so 24 to 30 such servers would have held the data.
+
+The machines are virtual. Between two idle ones we measured a round trip of 2.0 ms and 138 MB/s in one stream, through a tunnel that uses their own cores. A disk wrote and read about 3 GB/s,
+and took 0.1 ms for an fsync. **Their hosts took 8 to 13% of the servers' CPU time on average, and up to 49% of one server's during a storm.**
+
+## The table
+
+The shares are of the servers' cores up to the 90%. *Compute*, *send* and *disk* divide the nodes' CPU by its profile. *Send* also has all CPU outside the nodes, which is the tunnel, the S3 gateway and
+the recording, and *disk* the wait for I/O. *Stolen* is what the hosts took. The kernel's counts add up to 100 to 102%.
+
+| Phase | Took | Limit, and how we counted it | 50%, 90% and the last finished after | A sync: p50; p99 | Compute; send; disk; stolen; idle | The idle time waits for | Why the last were last |
+|---|---|---|---|---|---|---|---|
+| Import | 635 s | 45 s: three copies of 100 GB of compressed text over 48 links of 138 MB/s | Importers: 547, 602, 635 s | | 11; 10; 3; 12; 65% | The importers, whose cores were 81% busy | Slower processors: equal shares took 3,383 to 4,731 s of CPU, and the last had the most |
+| Base backup, from a restart | 322 s | 111 s: 214 GB over the links of 14 stores | Servers: 246, 266, 320 s | | 15; 12; 2; 11; 62% | The restart (30 s), a walk from shard to shard (35 s), and then the store | The last is the root's leader, which lists 201,284 pages twice. Of the four before it, three lost 3 to 4 times the median to their hosts |
+| Cold start with warm-up | 141 s | About 2 s: a JVM's start and an election | Servers: 94, 125, 139 s | | 49; 2; 2; 12; 36% | Nodes that have finished wait for the others | Slower machines: the last four needed up to 1.4 times the median CPU, and lost 2 to 4 times as much to their hosts |
+| 30,000 in 600 s | 600 s | 20 ms for a sync: 8 round trips and 4 ms of work | Syncs: 301, 540, 600 s | 66; 208 ms | 3; 6; 1; 8; 84% | Arrivals, and [round trips](#inside-a-sync) | No stage stands out: each takes 2 to 6 times its mean. The first 5 s have a fifth of the slowest 1% |
+| 40,000 in 60 s | 60 s | The same | Syncs: 30, 54, 60 s | 74; 659 ms | 9; 11; 3; 13; 65% | The same | Waiting for others: scans of a warehouse behind other reps' commits. The server that lost 49% had 14% of the slowest 1% |
+| The same, with a zone cut off after 30.5 s | 63 s | 0.7 s more for a third of the shards: the measured election | Syncs: 30, 55, 63 s | 174; 14,668 ms | 13 in the nodes; 8; 3; 12; 64% | Scans at new leaders | A fault: four warehouses' new leaders served scans in 5 s on average, with two cores waiting for the disk |
+| 40,000 at once | No result | 2.1 s: 10.1 ms of CPU each, as on three nodes | Syncs: about 14 s, 30 s, never | On the servers: a mean of 603 ms | 19 in the nodes; 10; 2; 17; 52% | Downloads, and then the simulator | The device processes ran out of heap. Until then, the servers completed 3,600 to 3,800 syncs a second |
+
+**No phase is within twice its limit, and no storm meets its target** of 100, 250 and 500 ms. The servers were never busy, so more or faster cores would change little.
+
+The checker found 0 violations in the recorded history of all four storms: 8,412,746 commits, 48,368 refusals and 165,229 replicas. The simulator had died by then, so **the final audit of the tree and the inbox did not run**.
+
+### Inside a sync
+
+Each node records the wall-clock time of its stages, and the script joins them with the devices' waits. The cells are the mean of all syncs and of the slowest 1%, in ms.
+
+| Part | Round trips | 600 s | 60 s | Zone |
+|---|---|---|---|---|
+| Connecting, TLS and the transfer | 3 | 21; 52 | 22; 56 | 55; 335 |
+| Forwarding, the coordinator's queue, planning | | 1; 7 | 2; 17 | 28; 112 |
+| Prepare | 2 | 19; 95 | 21; 106 | 79; 267 |
+| Evaluate | | 2; 16 | 2; 8 | 2; 3 |
+| Log the decision | 1 | 7; 20 | 8; 45 | 20; 33 |
+| Finish | 2 | 15; 45 | 19; 73 | 43; 104 |
+| Download, after the finish | | 9; 53 | 37; 617 | 884; 17,889 |
+| The whole wait | 8 | 75; 288 | 111; 922 | 1,113; 18,746 |
+| Nodes' CPU for each sync, in ms; packets; disk reads | | 152; 440; 27 | 36; 90; 16 | 38; 97; 20 |
+
+## What stands in the way
+
+| Obstacle | Measurement |
+|---|---|
+| A round trip between loaded virtual machines takes over twice that between idle ones, and a sync waits for the slowest of several | A log round has a median of 4.6 ms and a p99 of 30 ms, of which the fsync is 0.45 and 9 ms. Eight round trips are 62 of the 75 ms |
+| **A download waits for the commits of all reps of its warehouse**, so one slow coordinator stalls 1,000 devices | In the 60 s storm, the warehouses' shards had most scans of over 150 ms, mostly on lightly loaded leaders. The price list's had a p99 of 13 ms. That they wait at the read gate is inferred: no stage measures it |
+| A new leader's store is cold | After the cut, uploads took 0.4 s, and scans on the same shards up to 19 s for 20 to 30 s. The cause within the leader was not found |
+| At 50 syncs a second, most traffic is a fixed cost of 192 shards | Of 278 messages for each sync, 113 are clock readings, link probes and cluster reports. About 5 of 23 log entries are the sync's; the archive's rounds and the feed call every shard 4 times a second |
+| Young collections | 55 ms at the median, because the young generation is at least 30% of the heap |
+| One feed consumer reads 4,600 events a second | It needed 466 s for the 60 s storm, because each page waited for a round of the archive. `30004ba2` removes that wait |
+| The importer plans in SQLite | 159 s of CPU for each GB, 37% of it in `PlanStore`. The nodes need 57 s for three replicas |
+
+Cold data is no obstacle: reading the facts of a prepare took 0.19 ms, and a disk read 0.25 ms.
+
+## What the run changed
+
+| Problem | Change | Gain |
+|---|---|---|
+| Each ensured path of an import took a read by path, which calls the root's shard: 6 million in all | The read of an account's small subtree goes one level deeper, and answers them | An importer had completed 8 to 16 parts after 4 minutes. With the next row and 14 jobs instead of 8, it completed about 30 a minute. No change was measured alone |
+| The search for rows of totals ran a pattern over every note | Only over cells of up to 100 characters | From 23% to 8% of an importer's samples |
+| A resumed part read its rows back one at a time, and none had finished after 2 minutes | It lists two levels at a time | `ImportPartsTest` counts the requests. Not measured at size |
+| A backup found its shards one after the other, each with a cold S3 client | It reads their ranges first, and starts all at once | Not measured. The walk took about 35 s |
+| The restore command read every page twice and sent it once | The nodes check and load the pages of their own archive | The command alone read 385 MB/s, which is 9 minutes for each pass. The nodes checked all pages in about 155 s |
+| A storm used up the only outboxes | `storm.earlierStorms` | One load serves all storms |
+
+For the restore we also considered giving the nodes the source's location and credentials, which would serve `--test` too. Then an administrator's request would make a node read any URL or directory.
+
+## Wrong guesses and lost runs
+
+- We expected the servers to limit the import, and cold reads to limit the storms. Neither did.
+- The first import was stopped for the round trips above. Its restart with the same cluster ID rightly refused to found the cluster again on emptied disks.
+- The first restore by the nodes kept one window of 192 pages for all shards. It filled with the pages of one slow server, the command repeated each after 3 s, and a node ran out of heap.
+  Each shard now has its own queue with two pages in progress, and a repeated request joins the first.
+- We gave the device processes 12 GiB. After its first storm a device no longer shares its price list with the others, and in the fourth it held 3.5 MB. That looked like a
+  collapse of the servers for a minute, until their CPU showed that they were idle.
+- Waiting for the feed would have added 7 minutes to each storm, so the consumer of the last two stopped with its storm.

@@ -59,6 +59,7 @@ final class TrafficCounts implements StormObserver {
   @Override
   public void onStormStart(LocalCluster running) throws IOException, InterruptedException {
     cluster = running;
+    System.err.println("counting the traffic without syncs; the first arrives in over a minute");
     running.awaitSettled();
     meter = new TrafficMeter(running);
     addRow("Live heap of the fullest node, MB", measureLiveHeapBytes() / 1e6, "");

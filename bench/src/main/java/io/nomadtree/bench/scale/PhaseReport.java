@@ -134,7 +134,9 @@ public final class PhaseReport {
         profile.addFile(file);
       }
     }
-    output.println("\nThe nodes' CPU samples: " + profile.formatShares());
+    if (!profile.formatShares().isEmpty()) {
+      output.println("\nThe nodes' CPU samples: " + profile.formatShares());
+    }
   }
 
   private void printTotals() {

@@ -1,7 +1,5 @@
 package io.nomadtree.server.backup;
 
-import java.util.HashMap;
-import java.util.Map;
 import com.google.protobuf.ByteString;
 import io.nomadtree.server.objectstore.ObjectStore;
 import io.nomadtree.server.proto.BackupRecord;
@@ -9,7 +7,9 @@ import io.nomadtree.server.proto.BackupResponse;
 import io.nomadtree.server.rpc.Futures;
 import io.nomadtree.server.rpc.KeyRange;
 import io.nomadtree.server.shard.Leadership;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the pages of a restore from this node's own archive. If that fails for any reason, the
- * response has {@code lacks_page}, and the command reads the page from its source.
- * Confined to the shard's scheduler.
+ * response has {@code lacks_page}, and the command reads the page from its source. Confined to the
+ * shard's scheduler.
  */
 final class ArchivedPages {
   private record Load(String name, KeyRange range) {}
@@ -50,13 +50,18 @@ final class ArchivedPages {
                 leadership.getEnvironment().getBulkPool()));
   }
 
-  /** The command repeats a slow request, which then joins the first instead of adding to the load. */
+  /**
+   * The command repeats a slow request, which then joins the first instead of adding to the load.
+   */
   CompletableFuture<BackupResponse.Builder> restorePage(String name, KeyRange range) {
     Load load = new Load(name, range);
     CompletableFuture<BackupResponse> response = runningLoads.get(load);
     if (response == null) {
       response =
-          usePage(name, page -> restorer.restorePage(page, range).thenApply(_ -> BackupResponse.newBuilder()))
+          usePage(
+                  name,
+                  page ->
+                      restorer.restorePage(page, range).thenApply(_ -> BackupResponse.newBuilder()))
               .thenApply(BackupResponse.Builder::build);
       runningLoads.put(load, response);
       var _ = response.whenCompleteAsync((_, _) -> runningLoads.remove(load), leadership);

@@ -1,25 +1,24 @@
 package io.nomadtree.server.restore;
 
-import io.nomadtree.server.rpc.Futures;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.Objects;
-import java.util.Collection;
-import java.util.Collections;
-import java.util.LinkedHashMap;
-import java.util.Queue;
-import java.util.ArrayList;
-import java.util.List;
 import com.google.protobuf.ByteString;
 import io.nomadtree.server.backup.BackupClient;
 import io.nomadtree.server.backup.BaseBackups;
 import io.nomadtree.server.objectstore.ObjectStores;
 import io.nomadtree.server.proto.BackupRequest;
 import io.nomadtree.server.proto.BaseBackup;
+import io.nomadtree.server.rpc.Futures;
 import io.nomadtree.server.rpc.KeyRange;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.BiFunction;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,7 +45,8 @@ final class BasePages {
   void verifyPages(BaseBackup base) {
     reader
         .awaiter()
-        .awaitAll(base.getPageIdsList(), reader.parallelism(), id -> verifyPage(getName(base, id), id));
+        .awaitAll(
+            base.getPageIdsList(), reader.parallelism(), id -> verifyPage(getName(base, id), id));
   }
 
   /**
@@ -63,7 +63,8 @@ final class BasePages {
         relayedNames.add(name);
       } else {
         namesByShard
-            .computeIfAbsent(loader.getShardRange(range.firstKey()), _ -> new ConcurrentLinkedQueue<>())
+            .computeIfAbsent(
+                loader.getShardRange(range.firstKey()), _ -> new ConcurrentLinkedQueue<>())
             .add(name);
       }
     }
@@ -71,7 +72,9 @@ final class BasePages {
         Collections.nCopies(STREAMS_PER_SHARD, namesByShard.values()).stream()
             .flatMap(Collection::stream)
             .toList();
-    reader.awaiter().awaitAll(streams, reader.parallelism(), names -> loadQueuedPages(names, loader));
+    reader
+        .awaiter()
+        .awaitAll(streams, reader.parallelism(), names -> loadQueuedPages(names, loader));
     reader.awaiter().awaitAll(relayedNames, reader.parallelism(), name -> relayPage(name, loader));
   }
 
@@ -108,7 +111,11 @@ final class BasePages {
               ? CompletableFuture.completedFuture(false)
               : loader
                   .loadArchivedPage(name, Objects.requireNonNull(rangesByName.get(name)))
-                  .thenCompose(isLoaded -> isLoaded ? CompletableFuture.<Void>completedFuture(null) : relayPage(name, loader))
+                  .thenCompose(
+                      isLoaded ->
+                          isLoaded
+                              ? CompletableFuture.<Void>completedFuture(null)
+                              : relayPage(name, loader))
                   .thenApply(_ -> true);
         });
   }
