@@ -14,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -53,7 +54,11 @@ class ErasureFilesTest extends RestoreTestBase {
     assertThat(FileScanner.listObjectsWithText(clusterDirectory, PHONE)).isNotEmpty();
     cluster.startNode(3);
     for (String id : List.of(fieldsId, subtreeId)) {
-      awaitReport(id, text -> !text.contains("history"));
+      awaitReport(id, text -> !text.contains("history") && !text.contains("attachments"));
+    }
+    // A node that is killed while it archives a page leaves such a file.
+    Files.writeString(clusterDirectory.resolve("archive/." + UUID.randomUUID() + ".partial"), PHONE);
+    for (String id : List.of(fieldsId, subtreeId)) {
       runCommand("erasures", "expire-archive", id);
     }
     assertThat(rep.syncCommit().get("status").asText()).isEqualTo("committed");

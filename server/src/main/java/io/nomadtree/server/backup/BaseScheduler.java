@@ -230,6 +230,7 @@ public final class BaseScheduler implements ErasureArchive {
     return new ArchivePruner(getStore(), leadership)
         .pruneArchive(
             leadership.getState().getEpochs(), isExpiring() ? Long.MAX_VALUE : expiredTimestamp)
+        .thenCompose(oldest -> getStore().deleteUnfinishedWrites().thenApply(_ -> oldest))
         .thenAcceptAsync(oldest -> retainedFrom = Math.max(retainedFrom, oldest), leadership);
   }
 

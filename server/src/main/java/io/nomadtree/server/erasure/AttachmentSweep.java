@@ -112,7 +112,8 @@ final class AttachmentSweep {
         .thenCompose(_ -> store.objects().listDirectory(UploadName.FAILED_DIRECTORY))
         .thenCompose(
             markers ->
-                registry.runInOrder(markers, marker -> sweepFailedWork(store, redaction, marker)));
+                registry.runInOrder(markers, marker -> sweepFailedWork(store, redaction, marker)))
+        .thenCompose(_ -> store.objects().deleteUnfinishedWrites());
   }
 
   private CompletableFuture<Void> sweepNode(

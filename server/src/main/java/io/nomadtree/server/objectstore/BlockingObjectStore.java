@@ -93,11 +93,11 @@ abstract class BlockingObjectStore implements ObjectStore {
     pool.shutdown();
   }
 
-  private interface Request<T> {
+  interface Request<T> {
     T run() throws IOException;
   }
 
-  private <T> CompletableFuture<T> submitRequest(String description, Request<T> request) {
+  final <T> CompletableFuture<T> submitRequest(String description, Request<T> request) {
     try {
       return CompletableFuture.supplyAsync(
           () -> {

@@ -18,17 +18,21 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * Objects as files below a directory, which several processes and hosts can share. A file is synced
- * under a temporary name, and then renamed, or linked if it must not replace another.
+ * under a temporary name, and then renamed, or linked if it must not replace another. Temporary
+ * files are in the top directory, so that one listing finds all that killed writers have left.
  *
  * <p>The top directory is never created, so a file system that is not mounted is unavailable, and
  * does not look like an empty store.
  */
 public final class DirectoryObjectStore extends BlockingObjectStore {
-  /** A delete removes an empty directory, in which a write can be about to create a file. */
+  /** A concurrent delete can remove a write's temporary file, or its empty target directory. */
   private static final int MAX_WRITE_ATTEMPTS = 10;
+
+  private static final String TEMPORARY_SUFFIX = ".partial";
 
   private final Path root;
 
@@ -80,17 +84,35 @@ public final class DirectoryObjectStore extends BlockingObjectStore {
     }
   }
 
+  @Override
+  public CompletableFuture<Void> deleteUnfinishedWrites() {
+    return submitRequest("delete the temporary files", this::deleteTemporaryFiles)
+        .thenAccept(_ -> {});
+  }
+
+  private boolean deleteTemporaryFiles() throws IOException {
+    checkRootExists();
+    try (DirectoryStream<Path> files =
+        Files.newDirectoryStream(root, ".*-*-*-*-*" + TEMPORARY_SUFFIX)) {
+      for (Path file : files) {
+        Files.deleteIfExists(file);
+      }
+    }
+    DurableFiles.syncDirectory(root);
+    return true;
+  }
+
   private boolean writeFile(Path file, ByteString content, boolean onlyIfAbsent)
       throws IOException {
-    Path directory = getParent(file);
-    createDirectories(directory);
-    Path temporaryFile = directory.resolve("." + UUID.randomUUID() + ".partial");
+    checkRootExists();
+    Path temporaryFile = root.resolve("." + UUID.randomUUID() + TEMPORARY_SUFFIX);
     boolean isWritten = true;
     try {
       try (FileChannel channel = DurableFiles.createSecretFile(temporaryFile)) {
         content.writeTo(Channels.newOutputStream(channel));
         channel.force(true);
       }
+      createDirectories(getParent(file));
       if (onlyIfAbsent) {
         Files.createLink(file, temporaryFile);
       } else {

@@ -86,6 +86,11 @@ public final class EncryptedObjectStore implements ObjectStore {
   }
 
   @Override
+  public CompletableFuture<Void> deleteUnfinishedWrites() {
+    return store.deleteUnfinishedWrites();
+  }
+
+  @Override
   public void close() {
     store.close();
   }

@@ -38,6 +38,14 @@ public interface ObjectStore extends AutoCloseable {
   /** Succeeds also if the object does not exist. */
   CompletableFuture<Void> deleteObject(String name);
 
+  /**
+   * Deletes the content of writes whose process was killed, which no listing shows. A write that is
+   * still running starts again.
+   */
+  default CompletableFuture<Void> deleteUnfinishedWrites() {
+    return CompletableFuture.completedFuture(null);
+  }
+
   @Override
   default void close() {}
 }

@@ -7,6 +7,8 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardWatchEventKinds;
+import java.nio.file.WatchService;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -26,6 +28,36 @@ class DirectoryObjectStoreTest extends ObjectStoreContract {
     Files.createFile(Files.createDirectory(directory.resolve("a")).resolve(".1.partial"));
     assertThat(store.listDirectory("").join()).isEmpty();
     assertThat(store.listDirectory("a/").join()).isEmpty();
+  }
+
+  @Test
+  void deletesFileOfInterruptedWrite() throws Exception {
+    try (WatchService watcher = directory.getFileSystem().newWatchService()) {
+      directory.register(watcher, StandardWatchEventKinds.ENTRY_CREATE);
+      store.putObject("a/b/c", FIRST).join();
+      // The write's first file, as a kill would leave it.
+      Files.createFile(directory.resolve((Path) watcher.take().pollEvents().getFirst().context()));
+    }
+
+    store.deleteUnfinishedWrites().join();
+
+    assertThat(directory.toFile().list()).containsExactly("a");
+    assertThat(store.getObject("a/b/c").join()).contains(FIRST);
+  }
+
+  @Test
+  void repeatsWriteWhoseTemporaryFileIsDeleted() throws Exception {
+    ByteString content = ByteString.copyFrom(new byte[32 << 20]);
+    try (WatchService watcher = directory.getFileSystem().newWatchService()) {
+      directory.register(watcher, StandardWatchEventKinds.ENTRY_CREATE);
+      CompletableFuture<Boolean> write = store.putObjectIfAbsent("a/b", content);
+      watcher.take();
+
+      store.deleteUnfinishedWrites().join();
+
+      assertThat(write.join()).isTrue();
+    }
+    assertThat(store.getObject("a/b").join()).contains(content);
   }
 
   @Test
