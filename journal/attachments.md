@@ -84,6 +84,17 @@ And the TypeScript SDK took a long request without a reply for an overloaded nod
 
 Not measured: a storm of syncs with attachments behind it, TLS, a tablet, and a backup with millions of attachments, which lists each node's directory.
 
+## A model's review
+
+A model that had not written the code used the npm package and the server's jars outside the checkout, on three nodes, once for each case.
+Empty, oversized and wrongly typed content was refused. A copied value gave no access. The content survived a refusal with a retry by the office or the rep,
+an `ensure` that joined another, a kill of all nodes during an upload of 100 MiB, and a restore from the archive. Five kinds of erasure left no object.
+
+| Finding | Cause and fix |
+|---|---|
+| After a reverted delete and a move to another territory, the new rep saw the value and got `NOT_AUTHORIZED`. A merge's copy of an ensured node had the same fault | Both copy the value to a node with another ID, and only the named node's position counted. A download now follows those copies, with the links that erasures use. A survivor that existed before its merge gets no fields, and so no access |
+| A killed node's temporary files in the archive's directory escaped an erasure | They lay hidden beside their objects, and could have archived pages too. They are now in the top directory, where each erasure and each run of the retention deletes all of them. A running write repeats itself, so no age has to be guessed |
+
 ## Not built
 
 - Deleting content that no retained version or backup names. It needs a scan of all history, and of every restorable cut.

@@ -33,6 +33,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
@@ -97,6 +98,29 @@ class AttachmentTest extends OfficeTestBase {
   }
 
   @Test
+  void followsTheCopiesOfItsNodeThroughRevertsAndMerges() {
+    ApiCaller east = new ApiCaller(admin.url(), issueToken("east", Duration.ofHours(1)), topPath);
+    admin.commit("{'op':'ensure','parent':'~/west/acme','name':'contract'}");
+    Device rep = openDevice(west);
+    Attachment discarded = attachAndUpload(rep, "~/west/acme").attachment;
+    Attachment copied = attachAndUpload(rep, "~/west/acme/contract").attachment;
+    JsonNode deletion = admin.transact("delete", "{'op':'delete','node':'~/west/acme'}");
+    admin.post("/v1/revert", "{'transaction':'%s'}", deletion.get("transaction").asText());
+    assertFails(() -> download(east, discarded), "no read grant");
+
+    admin.commit(formatMove("~/west/acme", "~/east"));
+    assertThat(download(east, discarded)).isEqualTo(PHOTO);
+    admin.commit(formatMove("~/east/acme", "~/west"));
+    assertFails(() -> download(east, copied), "no read grant");
+
+    admin.commit("{'op':'merge','node':'~/west/acme','into':'~/east/bolt','withChildren':true}");
+    assertThat(east.get("/v1/tree?node=~/east/bolt/contract").at("/node/fields/photo").asText())
+        .isEqualTo(copied.toString());
+    assertThat(download(east, copied)).isEqualTo(PHOTO);
+    assertFails(() -> download(east, discarded), "no read grant");
+  }
+
+  @Test
   void staysInTheInboxAndFollowsTheRetry() throws Exception {
     ApiCaller east = new ApiCaller(admin.url(), issueToken("east", Duration.ofHours(1)), topPath);
     Device rep = openDevice(west);
@@ -134,9 +158,13 @@ class AttachmentTest extends OfficeTestBase {
     Saved signature = transact("signature", PHOTO);
     post(west, signature, 0, PHOTO);
     Saved late = attach(lateRep, "~/west/acme", createContent(100));
+    Path fileOfKilledNode =
+        ClusterTestBase.getSharedDirectory().resolve("archive/." + UUID.randomUUID() + ".partial");
+    Files.write(fileOfKilledNode, other);
 
     erase("'node':'~/west/acme','fields':['photo']");
 
+    assertThat(fileOfKilledNode).doesNotExist();
     assertThat(post(west, partial, 0, other).body()).contains("unused");
     for (Device device : List.of(rep, lateRep)) {
       device.sync(SYNC_TIMEOUT);

@@ -7,16 +7,19 @@ import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.server.attachment.AttachmentStore;
 import io.nomadtree.server.attachment.AttachmentWork;
 import io.nomadtree.server.attachment.UploadName;
+import io.nomadtree.server.erasure.CopyTracer;
 import io.nomadtree.server.inspection.NodePath;
 import io.nomadtree.server.inspection.NodePositions;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 
 /**
  * Finds an attachment's content for a token that may read the node which it was attached to. Where
  * the caller has got the value from is irrelevant, so a copy of it gives no access.
  */
-record AttachmentDownloads(AttachmentStore store) {
+record AttachmentDownloads(AttachmentStore store, IdempotencyKeys keys) {
   /** Throws {@code NOT_AUTHORIZED} without a grant, whether or not the content exists. */
   AttachmentStore.Stored findReadable(ClusterAccess cluster, Attachment attachment) {
     boolean isReadable = isAnyReadable(cluster, List.of(attachment.node()));
@@ -44,26 +47,43 @@ record AttachmentDownloads(AttachmentStore store) {
         .listRedirectTargets();
   }
 
-  /** An ended node counts where it ended, as for its history, and below its last parent. */
-  private static boolean isAnyReadable(ClusterAccess cluster, List<NodeId> nodes) {
-    Predicate<List<String>> grants = cluster.getPaths().getReadGrants();
-    if (grants.test(List.of())) {
+  /** A node counts together with the copies that reverts and merges have made of it. */
+  private boolean isAnyReadable(ClusterAccess cluster, List<NodeId> nodes) {
+    if (cluster.getPaths().getReadGrants().test(List.of())) {
       return true;
     }
     return !nodes.isEmpty()
         && cluster.readLatest(
             (observed, attempt) -> {
               long timestamp = attempt.getTimestamp();
-              NodePositions positions = observed.getPaths().loadPositions(nodes, timestamp);
-              for (NodeId node : nodes) {
-                NodePath path = positions.findPath(node, timestamp);
-                NodePath pathAtEnd = positions.findPathAtEnd(node, timestamp);
-                if ((path != null && grants.test(path.getNames()))
-                    || (pathAtEnd != null && grants.test(pathAtEnd.getNames()))) {
-                  return true;
-                }
+              CopyTracer tracer =
+                  new CopyTracer(
+                      ErasureRequests.createCalls(cluster), new RevertIds(cluster, keys), timestamp);
+              Set<NodeId> visited = new HashSet<>(nodes);
+              List<NodeId> pending = nodes;
+              while (!pending.isEmpty() && !hasReadablePosition(observed, pending, timestamp)) {
+                pending =
+                    ClusterAccess.await(tracer.findCopies(pending)).stream()
+                        .filter(visited::add)
+                        .toList();
               }
-              return false;
+              return !pending.isEmpty();
             });
+  }
+
+  /** An ended node counts where it ended, as for its history, and below its last parent. */
+  private static boolean hasReadablePosition(
+      ClusterAccess cluster, List<NodeId> nodes, long timestamp) {
+    Predicate<List<String>> grants = cluster.getPaths().getReadGrants();
+    NodePositions positions = cluster.getPaths().loadPositions(nodes, timestamp);
+    for (NodeId node : nodes) {
+      NodePath path = positions.findPath(node, timestamp);
+      NodePath pathAtEnd = positions.findPathAtEnd(node, timestamp);
+      if ((path != null && grants.test(path.getNames()))
+          || (pathAtEnd != null && grants.test(pathAtEnd.getNames()))) {
+        return true;
+      }
+    }
+    return false;
   }
 }

@@ -71,7 +71,7 @@ public final class AttachmentRoutes {
     services =
         store == null
             ? null
-            : new Services(store, new AttachmentUploads(store), new AttachmentDownloads(store));
+            : new Services(store, new AttachmentUploads(store), new AttachmentDownloads(store, new IdempotencyKeys()));
   }
 
   public List<Endpoint<?>> listEndpoints() {
