@@ -62,6 +62,33 @@ test("loses only the record in a bad sector, and keeps that page until it is for
   expect(await listFilesWithText(directory, "longlong")).toEqual([]);
 });
 
+test("keeps each entry through an erasure, whichever page of the database fails", async () => {
+  const entries = new Map(
+    [0, 1, 2].map((index) => [`entry/${index}`, `order${index}`.repeat(700)]),
+  );
+  for (let badIndex = 0, pageCount = 1; badIndex < pageCount; badIndex++) {
+    const directory = await createDirectory();
+    const earlier = await DirectoryStorage.open(directory);
+    for (const [key, text] of entries) {
+      await writeValue(earlier, key, text);
+    }
+    await earlier.close();
+    const path = join(directory, "device.sqlite");
+    pageCount = statSync(path).size / 4096;
+    await failPages(path, (index) => index === badIndex);
+    const damaged = await DirectoryStorage.open(directory);
+
+    await damaged.eraseDeleted().finally(() => damaged.close());
+
+    healDisk();
+    const storage = await DirectoryStorage.open(directory);
+    const records = await storage.readReplacedRecords().finally(() => storage.close());
+    const texts = records.map(({ key, value }) => [key, Buffer.from(value).toString()] as const);
+    expect(new Map(texts)).toEqual(entries);
+    expect(readdirSync(directory).join()).not.toMatch(/unreadable|erasure/);
+  }
+});
+
 test.each([
   ["all pages fail", () => true, /(\d+) of the \1 pages/],
   ["a page fails once", vi.fn(() => false).mockReturnValueOnce(true), /intermittently/],

@@ -40,6 +40,7 @@ async function openTab(
   { path, acme }: { path: string; acme: NodeId },
   nodeUrl = urls[0],
   token = cluster.token,
+  usesSqlite = true,
 ) {
   const module = new URL("page-module.ts", import.meta.url);
   const page = await openPageWithModule(context, nodeUrl, module, "sdk");
@@ -48,6 +49,7 @@ async function openTab(
     path,
     { urls, token },
     acme,
+    usesSqlite,
   ] as const);
   await tab.evaluate(({ device }, subscription) => device.subscribe([subscription]), path);
   return {
@@ -476,15 +478,19 @@ test("erases a small download from the files of a new profile", async () => {
   await expect.poll(listFiles, { timeout: 30_000 }).toEqual([]);
 });
 
-test.for(["resetCache", "a revocation"])(
-  "%s erases the replica from the browser's files",
-  async (cause) => {
+test.for(
+  [true, false].flatMap((usesSqlite) =>
+    ["resetCache", "a revocation"].map((cause) => ({ cause, usesSqlite })),
+  ),
+)(
+  "$cause erases the replica from the browser's files (SQLite: $usesSqlite)",
+  async ({ cause, usesSqlite }) => {
     const tree = await createTree();
     const secret = createSecret();
     await commitTransaction(tree.office, (tx) => tx.set(tree.bolt, "terms", secret));
     const subject = `ana${tree.path}`;
     const token = await issueToken(cluster, subject, "--write", tree.path);
-    const { page, tab, sync } = await openTab(tree, urls[0], token);
+    const { page, tab, sync } = await openTab(tree, urls[0], token, usesSqlite);
     await sync();
     // The pages are encrypted with a key in the records, which this one encrypts.
     const [seed = []] = await page.evaluate((name) => sdk.listKeySeeds(name), tree.path);

@@ -170,6 +170,17 @@ test("reports a loss once, also if a kill follows the repair of the file", async
   }
 });
 
+test("deletes the copy of the outbox that a kill during an erasure has left", async () => {
+  const directory = await createDirectory();
+  await (await DirectoryStorage.open(directory)).close();
+  const expectedNames = await readdir(directory);
+  await cp(join(directory, DATABASE), join(directory, "new.sqlite"));
+
+  await (await DirectoryStorage.open(directory)).close();
+
+  expect(await readdir(directory)).toEqual(expectedNames);
+});
+
 test("refuses a database of a newer schema, and leaves it unchanged", async () => {
   const directory = await createDirectory();
   await (await DirectoryStorage.open(directory)).close();
@@ -270,6 +281,21 @@ test.each(["state", "entry/0000000000000014", "verdict/0000000000000014"])(
     expect(listNodes(restarted, acme)).toHaveLength(ORDER_COUNT + 2);
   },
 );
+
+test("a repeated close keeps the lock and the writes of the next storage", async () => {
+  const directory = await createDirectory();
+  const earlier = await DirectoryStorage.open(directory);
+  await earlier.close();
+  const next = await DirectoryStorage.open(directory);
+  await next.write(new Map([["key", Uint8Array.of(1)]]));
+
+  await earlier.close();
+
+  await expect(DirectoryStorage.open(directory)).rejects.toThrow(/another device has it open/);
+  await next.close();
+  const storage = await DirectoryStorage.open(directory);
+  expect(await storage.read("key").finally(() => storage.close())).toEqual(Uint8Array.of(1));
+});
 
 test("rejects a second open by any path, and still excludes other processes", async () => {
   const directory = await createDirectory();

@@ -21,6 +21,11 @@ const PROGRAM = `
     ({ id }) => ({ savedIds: [id] }),
     ({ code, transactionIds }) => ({ code, possibleIds: transactionIds }),
   );
+  for (let attempt = 0; attempt < Number(process.argv[3]) && !outcome.laterId; attempt++) {
+    const later = await device.transact((tx) => tx.insert(ROOT_ID, "later")).catch(() => undefined);
+    outcome.laterId = later?.id;
+    outcome.listedIds = device.getPendingTransactions().slice(1).map(({ id }) => id);
+  }
   console.log(JSON.stringify(outcome));
   // Nothing may depend on a clean close.
   process.exit();`;
@@ -29,17 +34,44 @@ interface Outcome {
   readonly savedIds?: string[];
   readonly code?: string;
   readonly possibleIds?: string[];
+  readonly laterId?: string;
+  /** What the process has listed as pending, after the later save. */
+  readonly listedIds?: string[];
 }
 
-/** Saves once in a process with the fault `injection`, and then opens its store. */
-async function saveWithFault(program: string, template: string, injection: string) {
+async function prepareProgram() {
+  const { outputFiles } = await build({
+    stdin: { contents: PROGRAM, resolveDir: SOURCE_DIRECTORY },
+    bundle: true,
+    write: false,
+    format: "esm",
+    platform: "node",
+    packages: "external",
+  });
+  const template = await createDirectory();
+  const author = await openDevice({ token: "" }, await DirectoryStorage.open(template));
+  await author.transact((tx) => tx.insert(ROOT_ID, "earlier"));
+  await author.close();
+  return { program: outputFiles[0]?.text ?? "", template };
+}
+
+/**
+ * Saves in a process with the fault `injection`, and then opens its store.
+ *
+ * @param laterAttemptCount how often that process then tries to save one more transaction
+ */
+async function saveWithFault(
+  { program, template }: Awaited<ReturnType<typeof prepareProgram>>,
+  injection: string,
+  laterAttemptCount = 0,
+) {
   const directory = await createDirectory();
   await cp(template, directory, { recursive: true });
   const files = ["device.sqlite", "device.sqlite-journal"].flatMap((name) => [
     "-P",
     join(directory, name),
   ]);
-  const command = [process.execPath, "--input-type=module", "-", directory];
+  const command = [process.execPath, "--input-type=module", "-", directory, `${laterAttemptCount}`];
   const running = promisify(execFile)(
     "strace",
     ["-o", "/dev/null", ...files, `--inject=${injection}`, ...command],
@@ -59,7 +91,9 @@ async function saveWithFault(program: string, template: string, injection: strin
   const [earlier, ...pending] = device.getPendingTransactions();
   await device.close();
   expect(earlier?.operations).toMatchObject([{ name: "earlier" }]);
-  pending.forEach(({ operations }) => expect(operations).toMatchObject([{ name: "order" }]));
+  pending.forEach(({ id, operations }) =>
+    expect(operations).toMatchObject([{ name: id === outcome?.laterId ? "later" : "order" }]),
+  );
   return { outcome, pendingIds: pending.map(({ id }) => id) };
 }
 
@@ -73,28 +107,13 @@ test.for([
   { fault: "pwrite64:error=EIO", suffix: "", expectedKinds: ["rejected", "saved"] },
   { fault: "pwrite64:signal=KILL", suffix: "", expectedKinds: ["killed", "saved"] },
 ])("a save has the outcome that it reports, after $fault at call N$suffix", async (parameters) => {
-  const { outputFiles } = await build({
-    stdin: { contents: PROGRAM, resolveDir: SOURCE_DIRECTORY },
-    bundle: true,
-    write: false,
-    format: "esm",
-    platform: "node",
-    packages: "external",
-  });
-  const template = await createDirectory();
-  const author = await openDevice({ token: "" }, await DirectoryStorage.open(template));
-  await author.transact((tx) => tx.insert(ROOT_ID, "earlier"));
-  await author.close();
+  const prepared = await prepareProgram();
   const kinds = new Set<string>();
   const step = parameters.fault.startsWith("pwrite") ? 2 : 1;
 
   for (let callNumber = 1; !kinds.has("saved"); callNumber += step) {
     const injection = `${parameters.fault}:when=${callNumber}${parameters.suffix}`;
-    const { outcome, pendingIds } = await saveWithFault(
-      outputFiles[0]?.text ?? "",
-      template,
-      injection,
-    );
+    const { outcome, pendingIds } = await saveWithFault(prepared, injection);
 
     if (!outcome) {
       kinds.add("killed");
@@ -110,3 +129,30 @@ test.for([
 
   expect([...kinds].sort()).toEqual(parameters.expectedKinds);
 });
+
+test.for([
+  { fault: "fsync,fdatasync", failureCount: 1 },
+  { fault: "fsync,fdatasync", failureCount: 2 },
+  { fault: "pwrite64", failureCount: 2 },
+])(
+  "the same process saves again after $failureCount failures of $fault",
+  async ({ fault, failureCount }) => {
+    const prepared = await prepareProgram();
+    let rejectedCount = 0;
+
+    for (let callNumber = 1, isSaved = false; !isSaved;) {
+      const calls = `${callNumber}..${callNumber + failureCount - 1}`;
+      const injection = `${fault}:error=EIO:when=${calls}`;
+      const { outcome, pendingIds } = await saveWithFault(prepared, injection, 3);
+
+      const { savedIds = [], possibleIds = [], laterId, listedIds } = outcome ?? {};
+      expect(pendingIds.filter((id) => !possibleIds.includes(id))).toEqual([...savedIds, laterId]);
+      expect(listedIds).toEqual(pendingIds);
+      isSaved = savedIds.length > 0;
+      rejectedCount += Number(!isSaved);
+      callNumber += fault === "pwrite64" ? 5 : 1;
+    }
+
+    expect(rejectedCount).toBeGreaterThan(1);
+  },
+);

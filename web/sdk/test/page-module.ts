@@ -12,8 +12,13 @@ export async function openStorage(storeName: string): Promise<IndexedDbStorage> 
   return IndexedDbStorage.open(storeName, { sqlite: await (sqlite ??= initSqlite()) });
 }
 
-export async function openTab(storeName: string, options: ClientOptions, account: NodeId) {
-  const storage = await openStorage(storeName);
+export async function openTab(
+  storeName: string,
+  options: ClientOptions,
+  account: NodeId,
+  usesSqlite = true,
+) {
+  const storage = await (usesSqlite ? openStorage(storeName) : IndexedDbStorage.open(storeName));
   const device = await Device.open(storage, options);
   const tab = {
     device,

@@ -39,6 +39,8 @@ export class RecordFile {
 
   /** Checks the whole file, and replaces a damaged one with its intact records. */
   async repair(): Promise<void> {
+    // A kill during `replace` leaves it, with the size of the whole outbox.
+    await deleteFile(this.directory, TEMPORARY_NAME);
     try {
       this.table.verify();
     } catch (error) {
