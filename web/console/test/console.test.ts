@@ -480,6 +480,8 @@ test("lists the otherwise writes and the pinning that a retry applies", async ()
   expect(await response.json()).toMatchObject({ status: "invalid" });
 
   await openPage("Inbox");
+  await page.getByRole("heading", { name: "Inbox" }).waitFor();
+  await submitSearch("Exact device name", "console-arguments");
   const card = page.locator(".refusal", { hasText: "console-arguments" });
   const text = await card.locator("details").first().innerText();
 
