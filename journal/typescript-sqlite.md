@@ -58,12 +58,35 @@ The migration reads LevelDB's files itself and merges them by sequence number, s
 | One URL for each segment, with a `Range` header | 5.4 and 6.7 ms. Rejected |
 | Reusing one `XMLHttpRequest`, or copying its text at once | No clear effect on memory |
 
-Node.js meets both goals. **Chromium misses them.**
+Chromium first seemed to miss both goals, with 363 to 400 MB and an open in 2.5 to 5.6 s. A profile, at a load of 100 to 150, showed other causes than the guessed ones.
 
-- Memory: 500 requests of 64 KiB, with no SDK, grew the renderer by 100 to 170 MB. Smaller requests for random reads would leave less garbage.
-- Opening: 1.3 to 1.8 s with 3 territories and 2.5 to 5.6 s with 50. It was not profiled. It compiles SQLite, gets a handle for each segment of 4 MB, and opens a database
-  with a read-write transaction for each read of a cache. An idle machine has not been measured.
-- A read without that cost needs the device in a worker, on OPFS.
+| Guess or probe | Result |
+|---|---|
+| The requests leave garbage, so smaller ones need less memory | Blocks of 8 KiB: 9,411 requests instead of 3,211, 423 MB in the renderer instead of 379, and 524 ms for an account instead of 238. Rejected |
+| `abort()` frees the response | No effect |
+| A memory dump after a garbage collection | 260 MB of response texts were alive, and the JavaScript heap had 14 MB. **Playwright's debugger session keeps the body of each response.** The benchmark now attaches none, and the same store took 149 MB |
+| Compiling SQLite and opening the databases make the open slow | All of that, with the handles of 570 segments, took 0.8 s of 6.2 s |
+| The rest of the open | Each run leaves 100 orders, and the first read applies them to the view. 400 orders in 100 accounts made 574 requests, which took 3.5 s |
+
+So the open grows with the accounts that have pending orders, at about six requests each. A read without that cost needs the device in a worker, on OPFS.
 
 A quota of 5.8 MB failed once in four runs of its test. The output that names the step was lost; by arithmetic, the key and two versions of the pages left a download almost no
 space beside the reserve. The key now counts against the reserve.
+
+## A model's review
+
+A model that had not written the code installed the packages of 0.3.0 and 0.4.0 outside the checkout, and sent SIGKILL at random times. After each kill it compared the view
+with the confirmed saves, and checked that 3,000 nodes of one transaction had the same value. At the end it compared the server, and each photo.
+
+| Trial | Node.js | Chromium, with two tabs |
+|---|---|---|
+| Kills during the migration of a store that SDK 0.3.0 wrote and never closed | 25, with 2,000 orders | 12, with 1,000 orders |
+| Kills during saves, syncs, downloads, uploads of photos and `resetCache` | 40 | 15 |
+| Confirmed orders that were lost or doubled | 0 of 2,809 | 0 of 1,171 |
+
+One kill left `new.sqlite`, a copy of the whole outbox, until the next erasure. An open now deletes it.
+
+The tests that replaced LevelDB's had lost four checks, which are back and pass: a process saves again after a failed write, a repeated `close` spares the next storage,
+an erasure keeps each entry whichever page fails, and a browser without SQLite erases its files. The others concerned LevelDB's reopening and its lock files.
+
+The store that does not open on a full disk loses no order, and names the cause. It stays a known issue, because a migration in place would need LevelDB's writer again.

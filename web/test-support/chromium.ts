@@ -3,18 +3,23 @@ import { fileURLToPath } from "node:url";
 import { build } from "esbuild";
 import { chromium, type BrowserContext, type Page } from "playwright-core";
 
+/** Returns the Chromium that CHROMIUM names, or that is on the PATH. */
+export function findChromium(): string {
+  return (
+    process.env.CHROMIUM ?? execFileSync("sh", ["-c", "command -v chromium"]).toString().trim()
+  );
+}
+
 /**
- * Starts the Chromium that is on the PATH, or that CHROMIUM names, with a tablet's screen. The
- * profile is on disk, because an incognito context keeps IndexedDB in memory.
+ * Starts Chromium with a tablet's screen. The profile is on disk, because an incognito context keeps
+ * IndexedDB in memory.
  */
 export function launchChromium(
   profileDirectory: string,
   environment: Record<string, string> = {},
 ): Promise<BrowserContext> {
-  const executablePath =
-    process.env.CHROMIUM ?? execFileSync("sh", ["-c", "command -v chromium"]).toString().trim();
   return chromium.launchPersistentContext(profileDirectory, {
-    executablePath,
+    executablePath: findChromium(),
     env: { ...process.env, ...environment },
     viewport: { width: 1180, height: 820 },
     locale: "en-US",

@@ -3,24 +3,43 @@
  * Usage: manager.ts node|chromium [TERRITORY_COUNT]. The memory of Node.js is its resident set.
  * That of Chromium is what all its processes have above a blank page, and needs Linux.
  */
-import { execFileSync } from "node:child_process";
-import { once } from "node:events";
+import { execFileSync, spawn } from "node:child_process";
+import { on, once } from "node:events";
 import { readFileSync } from "node:fs";
 import { rm } from "node:fs/promises";
-import { createServer } from "node:http";
+import { createServer, type IncomingMessage, type ServerResponse } from "node:http";
 import type { AddressInfo } from "node:net";
+import { json } from "node:stream/consumers";
 import { fileURLToPath } from "node:url";
-import { build } from "esbuild";
-import { launchChromium, openPageWithModule } from "../../test-support/chromium.js";
+import { build, type BuildOptions } from "esbuild";
+import { findChromium } from "../../test-support/chromium.js";
 import { createTemporaryDirectory } from "../../test-support/cluster.js";
-import type * as measure from "./measure-manager.js";
-
-declare const benchmark: typeof measure;
 
 const RUN_COUNT = 3;
+const SOURCE_DIRECTORY = fileURLToPath(new URL(".", import.meta.url));
+const CHROMIUM_OPTIONS = [
+  "--headless",
+  "--no-sandbox",
+  "--no-first-run",
+  "--disable-background-networking",
+  "--disable-component-update",
+  "--js-flags=--expose-gc",
+];
 const [platform = "node", territoryText = "50"] = process.argv.slice(2);
 const territoryCount = Number(territoryText);
 const directory = await createTemporaryDirectory();
+
+async function bundleProgram(contents: string, options: BuildOptions): Promise<string> {
+  const stdin = { contents, resolveDir: SOURCE_DIRECTORY };
+  const { outputFiles } = await build({
+    ...options,
+    stdin,
+    bundle: true,
+    write: false,
+    format: "esm",
+  });
+  return outputFiles[0]?.text ?? "";
+}
 
 /** A bundle leaves the memory of the TypeScript compiler out of the process. */
 async function runInNode(action: "load" | "measure"): Promise<object> {
@@ -33,77 +52,103 @@ async function runInNode(action: "load" | "measure"): Promise<object> {
     if (${action === "load"}) {
       results = await loadStore(await open(), ${territoryCount});
     } else {
-      const { device, millis } = await openStore(open);
-      results = { open: millis, "MB, open": getPeakMegabytes() };
+      const { device, ...opening } = await openStore(open);
+      results = { ...opening, "MB, open": getPeakMegabytes() };
       Object.assign(results, await measureWork(device, ${territoryCount}));
     }
     console.log(JSON.stringify({ ...results, "MB, peak": getPeakMegabytes() }));`;
-  const cwd = fileURLToPath(new URL(".", import.meta.url));
-  const { outputFiles } = await build({
-    stdin: { contents, resolveDir: cwd },
-    bundle: true,
-    write: false,
-    format: "esm",
-    platform: "node",
-    packages: "external",
-  });
-  const options = { cwd, input: outputFiles[0]?.text, encoding: "utf8" } as const;
+  const input = await bundleProgram(contents, { platform: "node", packages: "external" });
+  const options = { cwd: SOURCE_DIRECTORY, input, encoding: "utf8" } as const;
   return JSON.parse(execFileSync(process.execPath, ["--input-type=module"], options)) as object;
 }
 
-const wasm = readFileSync(new URL(import.meta.resolve("@sqlite.org/sqlite-wasm/sqlite3.wasm")));
-const server = createServer(({ url }, response) =>
-  url?.endsWith(".wasm")
-    ? response.setHeader("Content-Type", "application/wasm").end(wasm)
-    : response.end("<html>"),
-).listen(Number(process.env.PORT ?? 0), "127.0.0.1");
+/** Returns the anonymous memory of the process group of `pid`. */
+function measureMegabytes(pid: number): number {
+  const pids = execFileSync("pgrep", ["-g", String(pid)], { encoding: "utf8" }).match(/\d+/g) ?? [];
+  const kilobytes = pids.map((each) => {
+    try {
+      return Number(
+        /RssAnon:\s*(\d+)/.exec(readFileSync(`/proc/${each}/status`, "utf8"))?.[1] ?? 0,
+      );
+    } catch {
+      // The process has ended since the listing.
+      return 0;
+    }
+  });
+  return kilobytes.reduce((sum, value) => sum + value, 0) / 1000;
+}
+
+/** All runs need the same origin. */
+const server = createServer().listen(Number(process.env.PORT ?? 0), "127.0.0.1");
 await once(server, "listening");
 
+/**
+ * The page drives the run, with no debugger attached. That of Playwright keeps the body of each
+ * response in the renderer, and so each block of the replica that the page has read.
+ */
 async function runInChromium(action: "load" | "measure"): Promise<object> {
-  const context = await launchChromium(directory);
-  try {
-    const origin = `http://127.0.0.1:${(server.address() as AddressInfo).port}`;
-    const module = new URL("measure-manager.ts", import.meta.url);
-    const page = await openPageWithModule(context, origin, module, "benchmark");
-    const devTools = await context.browser()?.newBrowserCDPSession();
-    const measureMegabytes = async () => {
-      const { processInfo = [] } = (await devTools?.send("SystemInfo.getProcessInfo")) ?? {};
-      const statuses = processInfo.map(({ id }) => readFileSync(`/proc/${id}/status`, "utf8"));
-      return (
-        statuses.reduce((sum, text) => sum + Number(/RssAnon:\s*(\d+)/.exec(text)?.[1]), 0) / 1000
-      );
-    };
-    const idleMegabytes = await measureMegabytes();
-    const measureGrowth = async () => (await measureMegabytes()) - idleMegabytes;
-    if (action === "load") {
-      const results = await page.evaluate(
-        async (count) => benchmark.loadStore(await benchmark.openStorage("manager"), count),
-        territoryCount,
-      );
-      return { ...results, "MB after it": await measureGrowth() };
+  const contents = `
+    import { loadStore, measureWork, openStorage, openStore } from "./measure-manager.js";
+    const sleep = (millis) => new Promise((resolve) => setTimeout(resolve, millis));
+    const measureMegabytes = async () => (await fetch("/memory")).json();
+    const results = {};
+    try {
+      // The browser's own start ends first.
+      await sleep(5000);
+      const idleMegabytes = await measureMegabytes();
+      const measureGrowth = async () => (await measureMegabytes()) - idleMegabytes;
+      if (${action === "load"}) {
+        Object.assign(results, await loadStore(await openStorage("manager"), ${territoryCount}));
+        results["MB after it"] = await measureGrowth();
+      } else {
+        const { device, ...opening } = await openStore(() => openStorage("manager"));
+        Object.assign(results, opening, { "MB, open": await measureGrowth() });
+        Object.assign(results, await measureWork(device, ${territoryCount}));
+        results["MB, after work"] = await measureGrowth();
+        gc();
+        await sleep(2000);
+        results["MB, after a GC"] = await measureGrowth();
+      }
+    } catch (error) {
+      results.error = String(error);
     }
-    const opened = await page.evaluateHandle(() =>
-      benchmark.openStore(() => benchmark.openStorage("manager")),
-    );
-    const open = {
-      open: await opened.evaluate(({ millis }) => millis),
-      "MB, open": await measureGrowth(),
-    };
-    const results = await opened.evaluate(
-      ({ device }, count) => benchmark.measureWork(device, count),
-      territoryCount,
-    );
-    const usedMegabytes = await measureGrowth();
-    await page.requestGC();
-    await page.waitForTimeout(2000);
-    return {
-      ...open,
-      ...results,
-      "MB, after work": usedMegabytes,
-      "MB, after a GC": await measureGrowth(),
-    };
+    await fetch("/results", { method: "POST", body: JSON.stringify(results) });`;
+  const script = await bundleProgram(contents, { platform: "browser" });
+  const wasm = readFileSync(new URL(import.meta.resolve("@sqlite.org/sqlite-wasm/sqlite3.wasm")));
+  const files: Record<string, [string, string | Buffer]> = {
+    "/": ["text/html", '<script type="module" src="/main.js"></script>'],
+    "/main.js": ["text/javascript", script],
+    "/sqlite3.wasm": ["application/wasm", wasm],
+  };
+  const browser = spawn(
+    findChromium(),
+    [
+      ...CHROMIUM_OPTIONS,
+      `--user-data-dir=${directory}`,
+      `http://127.0.0.1:${(server.address() as AddressInfo).port}/`,
+    ],
+    { detached: true, stdio: "ignore" },
+  );
+  const exit = once(browser, "exit");
+  try {
+    for await (const event of on(server, "request")) {
+      const [request, response] = event as [IncomingMessage, ServerResponse];
+      const [type, content] = files[request.url ?? ""] ?? ["text/plain", ""];
+      response.setHeader("Content-Type", type);
+      if (request.url === "/results") {
+        const results = (await json(request)) as { error?: string };
+        response.end();
+        if (results.error) {
+          throw new Error(`the page has failed: ${results.error}`);
+        }
+        return results;
+      }
+      response.end(request.url === "/memory" ? `${measureMegabytes(browser.pid ?? 0)}` : content);
+    }
+    throw new Error("the server has closed");
   } finally {
-    await context.close();
+    browser.kill();
+    await exit;
   }
 }
 

@@ -119,12 +119,13 @@ export async function loadStore(storage: Storage, territoryCount: number) {
   return { "generate and stage": staging, apply: applying };
 }
 
-/** Opens the device, and lists the accounts of one territory. */
+/** Opens the device, which applies the orders of earlier runs, and lists one territory. */
 export async function openStore(openStorage: () => Promise<Storage>) {
   const startMillis = performance.now();
   const device = await Device.open(await openStorage(), OPTIONS);
   device.read((reader) => reader.getChildren("/territory0"));
-  return { device, millis: performance.now() - startMillis };
+  const open = performance.now() - startMillis;
+  return { device, "pending orders": device.getPendingTransactions().length, open };
 }
 
 /** Reads all lines of 100 accounts, and places an order in each. Returns the median milliseconds. */
