@@ -89,4 +89,8 @@ One kill left `new.sqlite`, a copy of the whole outbox, until the next erasure. 
 The tests that replaced LevelDB's had lost four checks, which are back and pass: a process saves again after a failed write, a repeated `close` spares the next storage,
 an erasure keeps each entry whichever page fails, and a browser without SQLite erases its files. The others concerned LevelDB's reopening and its lock files.
 
-The store that does not open on a full disk loses no order, and names the cause. It stays a known issue, because a migration in place would need LevelDB's writer again.
+On a full disk of 24 MB, a store of 0.3.0 with 500 orders migrated, saved and uploaded. One whose 7,879 orders had used up its reserve did not open, and uploaded all of them once there was space.
+That stays a known issue, because a migration in place would need LevelDB's writer again.
+
+Attachments in `device.sqlite` cause two more. With 12 MB of photos on that disk, orders and photos uploaded, but `resetCache` could not copy the file. And 180 MB of photos made an open
+take 1.5 to 1.6 s on a busy machine. Files of their own, as in Java, would remove both.

@@ -57,7 +57,8 @@ class ErasureFilesTest extends RestoreTestBase {
       awaitReport(id, text -> !text.contains("history") && !text.contains("attachments"));
     }
     // A node that is killed while it archives a page leaves such a file.
-    Files.writeString(clusterDirectory.resolve("archive/." + UUID.randomUUID() + ".partial"), PHONE);
+    Files.writeString(
+        clusterDirectory.resolve("archive/." + UUID.randomUUID() + ".partial"), PHONE);
     for (String id : List.of(fieldsId, subtreeId)) {
       runCommand("erasures", "expire-archive", id);
     }

@@ -12,7 +12,9 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
-/** Finds the nodes that have got the fields of ended ones. An erasure follows the same links back. */
+/**
+ * Finds the nodes that have got the fields of ended ones. An erasure follows the same links back.
+ */
 public record CopyTracer(ErasureCalls calls, CopyFinder reverts, long timestamp) {
   /** Yields the direct copies of {@code originals}: those of reverts, and those of merges. */
   public CompletableFuture<Set<NodeId>> findCopies(Collection<NodeId> originals) {

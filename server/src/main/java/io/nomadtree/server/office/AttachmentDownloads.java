@@ -58,7 +58,9 @@ record AttachmentDownloads(AttachmentStore store, IdempotencyKeys keys) {
               long timestamp = attempt.getTimestamp();
               CopyTracer tracer =
                   new CopyTracer(
-                      ErasureRequests.createCalls(cluster), new RevertIds(cluster, keys), timestamp);
+                      ErasureRequests.createCalls(cluster),
+                      new RevertIds(cluster, keys),
+                      timestamp);
               Set<NodeId> visited = new HashSet<>(nodes);
               List<NodeId> pending = nodes;
               while (!pending.isEmpty() && !hasReadablePosition(observed, pending, timestamp)) {

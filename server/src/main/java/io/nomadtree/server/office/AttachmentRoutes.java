@@ -71,7 +71,10 @@ public final class AttachmentRoutes {
     services =
         store == null
             ? null
-            : new Services(store, new AttachmentUploads(store), new AttachmentDownloads(store, new IdempotencyKeys()));
+            : new Services(
+                store,
+                new AttachmentUploads(store),
+                new AttachmentDownloads(store, new IdempotencyKeys()));
   }
 
   public List<Endpoint<?>> listEndpoints() {
