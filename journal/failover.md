@@ -43,7 +43,37 @@ competed with a backlog until then. It now ends after 100 uploads. Neither gain 
 
 ## Measurements
 
-**No run on an idle machine exists yet, so the targets are not shown.** `bench/measure-failover` has the workloads. Its runs with TLS, rules and the archive, on nine cores of a shared machine:
+[Performance](../docs/reference/performance.md#faults-and-heavy-neighbors) has the current figures, of commit 8f532d85. Most targets are missed. All figures here are single runs on an idle
+machine of 32 cores, with other changes between the commits, so they show no gain of one change by itself.
+
+| Finding | Evidence | Change |
+|---|---|---|
+| A node at 70% load took waits for its own threads as a starved host, and used the timeout of 1.8 s | The election came about 2 s after a pause, and 0.5 s after it with the change. Slowest sync with flapping: 3.0 s, then 1.0 s | `StarvationMeter` counts only lasting waits of a process that gets little CPU |
+| Each upload of a cold node waited for its own load of prices, with 8,192 further ones | 30,000 devices in 60 s: the first second waited 10.7 s, then 1.5 s. The p99 fell from 5.8 to 0.94 s. The later run also had a whole warm-up and deferred heads | Waiting loads are combined, and prefetch 1,024 |
+| The heads of a bulk load were all due 60 s later | Waits rose from 0.1 to 2.5 s without a fault. After a restart they took 19% of the workers | Heads wait while a shard is busy |
+| A stopping node gave all seven leaderships to one cold follower, whose warm-up went on | Its log. The slowest sync was 6.7 s | The leaderships are spread, and the warm-up pauses for real work. Not measured alone |
+| A new leader kept inherited locks for 250 to 500 ms | Reading the code | It asks their coordinators at once. Not measured alone |
+
+**Wrong guess.** A second wave of slow syncs, 1 to 3 s after each failover, looked like a timer in the server, whose cores were idle. A log of slow calls showed none after the first second.
+The devices' four cores had no idle time at all. With twenty, the slowest sync at a kill fell from 3.0 to 1.0 s, and with seven the saturated rate of three smaller nodes was 792 instead of 421.
+The 421 also had a contended host. The drills now print the devices' CPU.
+
+**What stands in the way.**
+
+| Miss | Cause | What it would take |
+|---|---|---|
+| A kill, a pause or a stop costs 0.7 to 1.3 s | A follower has no caches. Every sync scans the price list, whose new leader needs 0.25 to 0.4 s on one thread to summarize its changes (`NetChanges`). A pause adds 0.5 s of detection. The backlog then drains at 30% of the capacity | Followers that keep the summary and the pages of the few partitions that all devices read |
+| The second step of a rolling restart, 9.6 s | We infer that it is the JIT compiler: the drill limits the warm-up to 25 s, which gave about 3,000 of 20,000 sample syncs, and that node then takes half of the load | A run with whole warm-ups, which needs a storm of about 5 minutes |
+| A restart of all nodes, 16 s | About 5 s until the nodes lead. In the next 12 s, all cores were busy, and the compilers had 37% of them | [Compiled code in the JDK's cache](jvm-warm-up.md#starting-without-a-warm-up) |
+| Two of twelve nodes stop 99% of the syncs | The log shows prepares that are blocked by attempts in doubt, and scans that time out behind them, on all shards. The dead shards had been coordinating orders, whose locks on the warehouses remain | A decision that survives its coordinator's shard, or a download that can leave out a partition |
+| Large merges and the repricing | Not profiled. Downloads of a partition wait for a prepared commit in it | A shorter time between the prepare and the finish |
+
+The drill of the new tablets failed for lack of heap in the simulator, and was not repeated after that was raised. No saturated hour was run.
+
+**The rolling upgrade.** `bench/check-rolling-upgrade` passed once, with 7,500 devices at 50 syncs/s and 0 violations. The machine was overloaded, so its waits of up to 37 s say nothing, and the last restart
+ended after the storm. With a second build that writes its formats at once, syncs stalled for minutes and the drill did not end within 10; the logs were not examined.
+
+Earlier runs with TLS, rules and the archive, on nine cores of a shared machine:
 
 | Run | Result |
 |---|---|
