@@ -69,6 +69,7 @@ The 421 also had a contended host. The drills now print the devices' CPU.
 | Large merges and the repricing | Not profiled. Downloads of a partition wait for a prepared commit in it | A shorter time between the prepare and the finish |
 
 The drill of the new tablets failed for lack of heap in the simulator, and was not repeated after that was raised. No saturated hour was run.
+The drill of the lost region passed its check once, at 150 syncs/s and a load average of 130. Its waits were 40 s before the fault, and it had nine changes of leader where the fault explains three.
 
 **The rolling upgrade.** `bench/check-rolling-upgrade` passed once, with 7,500 devices at 50 syncs/s and 0 violations. The machine was overloaded, so its waits of up to 37 s say nothing, and the last restart
 ended after the storm. With a second build that writes its formats at once, syncs stalled for minutes and the drill did not end within 10; the logs were not examined.
