@@ -1,6 +1,8 @@
 package io.nomadtree.simulator.checker;
 
+import static io.nomadtree.protocol.ErrorCode.GUARD_FALSE_AT_BASE;
 import static io.nomadtree.protocol.GuardFailure.NAME_TAKEN;
+import static io.nomadtree.simulator.checker.Operations.delete;
 import static io.nomadtree.simulator.checker.Operations.ensure;
 import static io.nomadtree.simulator.checker.Operations.insert;
 import static io.nomadtree.simulator.checker.Operations.merge;
@@ -99,5 +101,117 @@ class ForgedNameTest {
     rep.commit(rename(inserts.getNodeId(keepsName ? 0 : 1), NFC));
 
     scenario.assertJudged(keepsName);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+  void requiresFreeNamesBelowCombinedChildren(boolean isEnsured, boolean isRefused) {
+    ByteString branch = rep.commit(insert(TERMS, "contact")).getNodeId(0);
+    rep.commit(isEnsured ? ensure(branch, NFD) : insert(branch, NFD));
+    Upload sibling = office.commit(insert(Scenario.BOLT_CONTACT, MIXED));
+
+    decide(rep.send(mergeWithChildren(TERMS, BOLT)), isRefused ? sibling : null);
+
+    scenario.assertJudged(isRefused);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void reportsARefusedMergeWhoseChildHasANamesake(boolean isRefused) {
+    rep.commit(ensure(TERMS, NFD));
+    Upload namesake = office.commit(ensure(BOLT, NFD));
+
+    decide(rep.send(mergeWithChildren(TERMS, BOLT)), isRefused ? namesake : null);
+
+    scenario.assertJudged(!isRefused);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void letsAChildTakeAnotherFormOfTheMergedParentsName(boolean isRefused) {
+    Upload duplicate = rep.commit(insert(BOLT, NFC));
+    rep.commit(insert(duplicate.getNodeId(0), NFD));
+
+    decide(rep.send(mergeWithChildren(duplicate.getNodeId(0), BOLT)), isRefused ? duplicate : null);
+
+    scenario.assertJudged(!isRefused);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"delete", "rename", "move"})
+  void reportsARefusalForAFormThatItsHolderHasGivenUp(String kind) {
+    Upload sibling = office.commit(insert(BOLT, MIXED));
+    ByteString holder = sibling.getNodeId(0);
+    Upload release =
+        office.commit(
+            switch (kind) {
+              case "delete" -> delete(holder);
+              case "rename" -> rename(holder, "other");
+              default -> move(holder, ACME);
+            });
+
+    decide(rep.send(insert(BOLT, NFC)), release);
+
+    scenario.assertJudged(false);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void findsAHolderThatGotItsFormByARenameOrMove(boolean isMoved) {
+    ByteString holder = office.commit(insert(isMoved ? ACME : BOLT, "other")).getNodeId(0);
+    office.commit(rename(holder, MIXED));
+    if (isMoved) {
+      office.commit(move(holder, BOLT));
+    }
+
+    rep.commit(insert(BOLT, NFD));
+
+    scenario.assertJudged(false);
+  }
+
+  /** The Angstrom sign has the NFC form of the letter. The ligature is only compatible with "fi". */
+  @ParameterizedTest
+  @CsvSource({"\u212b, \u00c5, true", "\ufb01, fi, false", "K\u00f6ln, k\u00f6ln, false"})
+  void refusesOnlyCanonicalEquivalents(String stored, String name, boolean isEquivalent) {
+    Upload sibling = office.commit(insert(BOLT, stored));
+
+    decide(rep.send(insert(BOLT, name)), sibling);
+
+    scenario.assertJudged(isEquivalent);
+  }
+
+  @Test
+  void reportsAMergeThatNamesAnUnrelatedChild() {
+    rep.commit(insert(TERMS, NFD));
+    office.commit(insert(BOLT, NFC));
+    Upload unrelated = office.commit(insert(BOLT, "other"));
+
+    decide(rep.send(mergeWithChildren(TERMS, BOLT)), unrelated);
+
+    scenario.assertJudged(false);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void acceptsAnInvalidMergeOnlyIfItsBaseHadBothForms(boolean hasSeenSibling) {
+    office.commit(insert(TERMS, NFD));
+    rep.advanceBase();
+    office.commit(insert(BOLT, NFC));
+    if (hasSeenSibling) {
+      rep.advanceBase();
+    }
+
+    rep.send(mergeWithChildren(TERMS, BOLT)).reject(GUARD_FALSE_AT_BASE, NAME_TAKEN);
+
+    scenario.assertJudged(hasSeenSibling);
+  }
+
+  /** Refuses {@code upload} in the name of {@code cause}, or commits it if that is null. */
+  private static void decide(Upload upload, Upload cause) {
+    if (cause == null) {
+      upload.commit();
+    } else {
+      upload.refuse(NAME_TAKEN, cause.getOperation(0));
+    }
   }
 }

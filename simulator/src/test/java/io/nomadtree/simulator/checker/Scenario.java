@@ -20,6 +20,7 @@ import io.nomadtree.protocol.Node;
 import io.nomadtree.protocol.Operation;
 import io.nomadtree.protocol.ReadRequest;
 import io.nomadtree.protocol.ReadResponse;
+import io.nomadtree.protocol.Receipt;
 import io.nomadtree.protocol.Redirect;
 import io.nomadtree.protocol.Subscription;
 import io.nomadtree.protocol.SyncEnd;
@@ -309,6 +310,13 @@ final class Scenario {
     /** Sends work of an earlier epoch as an SDK before 0.4.0 does. */
     Upload sendWithoutClaim(Transaction transaction) {
       return send(transaction, SyncRequest.newBuilder());
+    }
+
+    /** Sends work of an earlier epoch as SDK 0.3.0 does. */
+    Upload sendWithReceipt(Transaction transaction, long timestamp) {
+      Receipt receipt = Receipt.newBuilder().setTimestamp(timestamp).build();
+      return send(
+          transaction, SyncRequest.newBuilder().putReceipts(transaction.getId().getNonce(), receipt));
     }
 
     /** Sends {@code original}, a failure, again. It presents a claim if it was waiting. */
