@@ -81,7 +81,7 @@ final class ArchiveScenario {
 
   /** The cluster awaits a restore unless {@code archive} is empty. */
   private void startCluster(Map<String, ByteString> archive) {
-    simulation = new Simulation(random.nextLong());
+    simulation = SimulatedCluster.createSimulation(random.nextLong());
     MemoryObjectStore newStore = new MemoryObjectStore(simulation);
     newStore.getObjects().putAll(archive);
     store = newStore;

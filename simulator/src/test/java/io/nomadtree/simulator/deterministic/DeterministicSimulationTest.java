@@ -19,6 +19,7 @@ import org.slf4j.LoggerFactory;
 class DeterministicSimulationTest {
   private static final int SEED_COUNT = 300;
   private static final int CONFLICT_SEED_COUNT = 300;
+  private static final int STORM_SEED_COUNT = 20;
   private static final int RESEND_SEED_COUNT = 50;
   private static final int RESTORE_SEED_COUNT = 20;
   private static final int ORDER_SEED_COUNT = 6;
@@ -90,6 +91,12 @@ class DeterministicSimulationTest {
   void justifiesEveryVerdictUnderConcentratedConflicts() {
     Seeds.runEach(CONFLICT_SEED_COUNT, seed -> totals.addRun(ConflictScenario.run(seed)));
     totals.assertReached(REQUIRED_CONFLICT_EVENTS, CONFLICT_SEED_COUNT);
+  }
+
+  @Test
+  void commitsAtomicallyWhileOffersToWitnessesFail() {
+    Seeds.runEach(STORM_SEED_COUNT, seed -> totals.addRun(StormScenario.run(seed)));
+    totals.assertReached(List.of("commits", "fallbacks"), STORM_SEED_COUNT);
   }
 
   @Test

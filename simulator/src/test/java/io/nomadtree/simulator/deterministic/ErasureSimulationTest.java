@@ -41,7 +41,7 @@ class ErasureSimulationTest {
     private final List<Long> watermarks = new ArrayList<>();
 
     Run(long seed) {
-      simulation = new Simulation(seed);
+      simulation = SimulatedCluster.createSimulation(seed);
       random = simulation.getRandom();
       var cluster =
           new SimulatedCluster(simulation, 3, 1 + random.nextInt(4), RetentionPolicy.DEFAULT);

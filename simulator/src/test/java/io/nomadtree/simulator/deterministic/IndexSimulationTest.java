@@ -55,7 +55,7 @@ class IndexSimulationTest {
 
     Run(long seed) {
       this.seed = seed;
-      simulation = new Simulation(seed);
+      simulation = SimulatedCluster.createSimulation(seed);
       random = simulation.getRandom();
       RetentionPolicy retention =
           seed % 3 == 0

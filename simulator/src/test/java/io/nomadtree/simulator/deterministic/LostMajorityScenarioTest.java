@@ -63,7 +63,7 @@ class LostMajorityScenarioTest {
     private List<TransactionId> waitingIds;
 
     Scenario(long seed) {
-      simulation = new Simulation(seed);
+      simulation = SimulatedCluster.createSimulation(seed);
       random = new Random(simulation.getRandom().nextLong());
       hasArchive = random.nextBoolean();
       store = new MemoryObjectStore(simulation);

@@ -48,7 +48,7 @@ final class OfficeScenario {
   private JsonNode creation;
 
   private OfficeScenario(long seed) {
-    simulation = new Simulation(seed);
+    simulation = SimulatedCluster.createSimulation(seed);
     random = simulation.getRandom();
     cluster =
         new SimulatedCluster(

@@ -83,7 +83,7 @@ final class RestoreScenario {
   }
 
   private void startCluster(boolean isRestoreTarget) {
-    simulation = new Simulation(random.nextLong());
+    simulation = SimulatedCluster.createSimulation(random.nextLong());
     cluster =
         new SimulatedCluster(
             simulation,

@@ -49,9 +49,7 @@ final class Scenario {
   private RandomOperator operator;
 
   private Scenario(long seed) {
-    simulation = new Simulation(seed);
-    // Between regions, commits use the witnesses of the logs.
-    simulation.getNetwork().setMinLatencyMillis(seed % 3 == 0 ? 10 : 0);
+    simulation = SimulatedCluster.createSimulation(seed);
     random = simulation.getRandom();
     pinsCanEnd = random.nextInt(6) == 0;
     usesGrants = random.nextInt(3) == 0;

@@ -27,6 +27,8 @@ public final class SeedRunner {
       Map.of(
           "full",
           Scenario::run,
+          "storm",
+          StormScenario::run,
           "conflict",
           ConflictScenario::run,
           "archive",
@@ -58,7 +60,7 @@ public final class SeedRunner {
   public static void main(String[] arguments) throws InterruptedException {
     if (arguments.length != 3 || !SCENARIOS.containsKey(arguments[0])) {
       System.err.println(
-          "usage: run-seeds full|conflict|archive|restore|resend|reorder|rules|orders|small FIRST_SEED SEED_COUNT");
+          "usage: run-seeds full|storm|conflict|archive|restore|resend|reorder|rules|orders|small FIRST_SEED SEED_COUNT");
       System.exit(2);
     }
     long firstSeed = Long.parseLong(arguments[1]);

@@ -69,6 +69,7 @@ final class SimulatedCluster {
   private final Map<Integer, SimulatedOffice> officesByNodeId = new TreeMap<>();
   private boolean isFounded;
   private BiPredicate<Integer, ReplicaMessage> raftFilter = (_, _) -> true;
+  private int raftIsolatedNodeId;
 
   SimulatedCluster(
       Simulation simulation, int nodeCount, int shardCount, RetentionPolicy retention) {
@@ -115,6 +116,13 @@ final class SimulatedCluster {
     simulation.getNodes().forEach(SimulatedNode::start);
   }
 
+  /** A third of the seeds have distant nodes, whose commits use the witnesses of the logs. */
+  static Simulation createSimulation(long seed) {
+    Simulation simulation = new Simulation(seed);
+    simulation.getNetwork().setMinLatencyMillis(seed % 3 == 0 ? 10 : 0);
+    return simulation;
+  }
+
   private void startProgram(SimulatedProcess process) {
     int nodeId = process.getNodeId();
     if (brokenNodeIds.contains(nodeId)) {
@@ -129,7 +137,7 @@ final class SimulatedCluster {
         new RaftReplication(
             nodeId,
             process,
-            new FilteredTransport(transport),
+            new FilteredTransport(process.getNodeId(), transport),
             process.getStorage(),
             process.getMarker(),
             options);
@@ -203,10 +211,17 @@ final class SimulatedCluster {
     raftFilter = filter;
   }
 
+  /** Drops the Raft messages from and to one node, or of none if {@code nodeId} is 0. */
+  void isolateRaftOfNode(int nodeId) {
+    raftIsolatedNodeId = nodeId;
+  }
+
   private final class FilteredTransport implements Transport {
+    private final int nodeId;
     private final Transport delegate;
 
-    FilteredTransport(Transport delegate) {
+    FilteredTransport(int nodeId, Transport delegate) {
+      this.nodeId = nodeId;
       this.delegate = delegate;
     }
 
@@ -217,7 +232,7 @@ final class SimulatedCluster {
 
     @Override
     public void send(int targetNodeId, Channel channel, MessageLite message) {
-      if (!(message instanceof ReplicaMessage raft) || raftFilter.test(targetNodeId, raft)) {
+      if (!(message instanceof ReplicaMessage raft) || (raftIsolatedNodeId != nodeId && raftIsolatedNodeId != targetNodeId && raftFilter.test(targetNodeId, raft))) {
         delegate.send(targetNodeId, channel, message);
       }
     }
