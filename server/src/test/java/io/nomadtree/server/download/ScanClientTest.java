@@ -20,9 +20,12 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A leader names one page between two chunks, and answers a fetch only when a test lets it. */
 final class ScanClientTest {
+  private static final long TERM = 1;
   private static final ByteString PRIVATE_CHUNK = ByteString.copyFromUtf8("account");
   private static final Page PAGE = Page.of(ByteString.copyFromUtf8("prices"));
 
@@ -88,6 +91,21 @@ final class ScanClientTest {
     assertThat(fetches).hasSize(2);
   }
 
+  /** A failed confirmation has the term 0, and a successor of the scan's leader a higher one. */
+  @ParameterizedTest
+  @ValueSource(longs = {0, TERM, TERM + 1})
+  void repeatsScanUnlessItsOwnTermIsConfirmed(long confirmedTerm) {
+    CompletableFuture<Long> confirmation = new CompletableFuture<>();
+    CompletableFuture<ScanResponse> scan = client.scan(confirmation);
+    assertThat(fetches).isEmpty();
+
+    confirmation.complete(confirmedTerm);
+    fetches.getFirst().complete(ShardResponse.newBuilder().setPage(PAGE.chunk()).build());
+
+    assertComplete(scan);
+    assertThat(scanCount).isEqualTo(confirmedTerm == TERM ? 1 : 2);
+  }
+
   private static void assertComplete(CompletableFuture<ScanResponse> scan) {
     assertThat(scan.resultNow().getChunksList())
         .containsExactly(PRIVATE_CHUNK, PAGE.chunk(), PRIVATE_CHUNK);
@@ -96,7 +114,7 @@ final class ScanClientTest {
   private final class FakeLeader implements LocalReplica {
     @Override
     public LeaderHint getLeaderHint() {
-      return LeaderHint.newBuilder().setNodeId(1).setTerm(1).build();
+      return LeaderHint.newBuilder().setNodeId(1).setTerm(TERM).build();
     }
 
     @Override
@@ -107,7 +125,7 @@ final class ScanClientTest {
         return fetches.getLast();
       }
       scanCount++;
-      ScanResponse.Builder scan = ScanResponse.newBuilder().addChunks(PRIVATE_CHUNK);
+      ScanResponse.Builder scan = ScanResponse.newBuilder().setTerm(TERM).addChunks(PRIVATE_CHUNK);
       if (request.getScan().getAcceptsPageDigests()) {
         scan.addChunks(ByteString.EMPTY).addPageDigests(PAGE.digest());
       } else {
