@@ -14,6 +14,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.UUID;
 
 /** Adds rules to those that a cluster has. */
 public final class RuleInstaller {
@@ -41,7 +42,10 @@ public final class RuleInstaller {
     JsonClient client = new JsonClient(endpoint);
     ArrayNode rules = client.get("/v1/rules", Map.of()).withArrayProperty("rules");
     rules.addAll(Json.parse(document.getBytes(StandardCharsets.UTF_8)).withArrayProperty("rules"));
-    JsonNode reply = client.post("/v1/rules/set", Json.createObject().set("rules", rules));
+    // The client resends after a failure, and a second commit would be missing from the history.
+    JsonNode request =
+        Json.createObject().put("idempotencyKey", UUID.randomUUID().toString()).set("rules", rules);
+    JsonNode reply = client.post("/v1/rules/set", request);
     return TransactionIds.parse(reply.at("/commit/transaction").textValue());
   }
 
