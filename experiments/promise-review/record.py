@@ -235,7 +235,7 @@ def run_feed(client: Client) -> None:
     position = {"consumer": "review"}
     while True:
         is_last_round = (client.options.output / "writers.done").exists()
-        reply = client.send_request("/v1/feed", limit=1000, waitMillis=500, **position)
+        reply = client.send_request("/v1/feed", limit=1000, waitMillis=0 if is_last_round else 500, **position)
         for event in reply["events"]:
             client.write_record("event", **{key: event[key] for key in ("transaction", "timestamp", "verdict", "effects")})
         position = {"cursor": reply["cursor"]}
