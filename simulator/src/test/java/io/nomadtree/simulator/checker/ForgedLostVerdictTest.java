@@ -28,8 +28,16 @@ class ForgedLostVerdictTest {
   /** The cut is 10. A receipt lowers the assumed commit to its timestamp, and never raises it. */
   @ParameterizedTest
   @CsvSource({
-    "20, 20, true", "20, 21, false", "20, 11, false", "20, 101, false",
-    "500, 101, true", "500, 500, false", "5, 11, true", "5, 5, false", "0, 101, true", "0, 11, false"
+    "20, 20, true",
+    "20, 21, false",
+    "20, 11, false",
+    "20, 101, false",
+    "500, 101, true",
+    "500, 500, false",
+    "5, 11, true",
+    "5, 5, false",
+    "0, 101, true",
+    "0, 11, false"
   })
   void derivesTheClaimFromTheReceipt(long receiptTimestamp, long claimed, boolean isCorrect) {
     Transaction sale = saveSaleOnLostBase();

@@ -169,7 +169,9 @@ class ForgedNameTest {
     scenario.assertJudged(false);
   }
 
-  /** The Angstrom sign has the NFC form of the letter. The ligature is only compatible with "fi". */
+  /**
+   * The Angstrom sign has the NFC form of the letter. The ligature is only compatible with "fi".
+   */
   @ParameterizedTest
   @CsvSource({"\u212b, \u00c5, true", "\ufb01, fi, false", "K\u00f6ln, k\u00f6ln, false"})
   void refusesOnlyCanonicalEquivalents(String stored, String name, boolean isEquivalent) {

@@ -316,7 +316,8 @@ final class Scenario {
     Upload sendWithReceipt(Transaction transaction, long timestamp) {
       Receipt receipt = Receipt.newBuilder().setTimestamp(timestamp).build();
       return send(
-          transaction, SyncRequest.newBuilder().putReceipts(transaction.getId().getNonce(), receipt));
+          transaction,
+          SyncRequest.newBuilder().putReceipts(transaction.getId().getNonce(), receipt));
     }
 
     /** Sends {@code original}, a failure, again. It presents a claim if it was waiting. */

@@ -35,6 +35,7 @@ final class ConflictScenario {
     random = new Random(new Simulation(seed).getRandom().nextLong());
     transactions = new RandomTransactions(random);
     transactions.concentrateConflicts();
+    transactions.setUsesSpellings(seed % 4 == 0);
     repairs = new RandomRepairs(random, transactions);
     pinsCanEnd = random.nextInt(10) == 0;
     startCluster(/* isRestoreTarget= */ false);

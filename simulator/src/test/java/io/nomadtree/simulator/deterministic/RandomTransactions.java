@@ -30,6 +30,11 @@ import java.util.stream.Stream;
  */
 public final class RandomTransactions {
   static final List<String> NAMES = List.of("a", "b", "c");
+
+  /** One name in NFC, in NFD and in a mixed form, which only the server looks up. */
+  private static final List<String> SPELLINGS =
+      List.of("\u00f6\u00fc", "o\u0308u\u0308", "\u00f6u\u0308");
+
   private static final List<String> FIELDS = List.of("x", "y", "count");
 
   private enum Kind {
@@ -60,6 +65,7 @@ public final class RandomTransactions {
 
   private List<String> fields = FIELDS;
   private int topCount = NAMES.size();
+  private boolean usesSpellings;
 
   public RandomTransactions(Random random) {
     this.random = random;
@@ -101,7 +107,7 @@ public final class RandomTransactions {
         NodeId child =
             transaction.insert(
                 parent, name, Map.of("count", 20, "x", 1), pick(List.of(Placement.values())));
-        transaction.ensure(child, pick(NAMES));
+        transaction.ensure(child, pickSpelledName());
       }
     }
   }
@@ -236,7 +242,7 @@ public final class RandomTransactions {
         }
       }
       case ENSURE -> {
-        NodeId child = transaction.ensure(node, pick(NAMES));
+        NodeId child = transaction.ensure(node, pickSpelledName());
         if (random.nextBoolean()) {
           transaction.add(child, "count", 1);
         }
@@ -313,7 +319,17 @@ public final class RandomTransactions {
   }
 
   private String createName() {
-    return random.nextInt(3) == 0 ? "" : pick(NAMES);
+    return random.nextInt(3) == 0 ? "" : pickSpelledName();
+  }
+
+  /** If set, new names are mostly Unicode spellings of one name. */
+  void setUsesSpellings(boolean value) {
+    usesSpellings = value;
+  }
+
+  private String pickSpelledName() {
+    String name = pick(NAMES);
+    return usesSpellings && !name.equals(NAMES.getFirst()) ? pick(SPELLINGS) : name;
   }
 
   private Object createValue(NodeId target) {

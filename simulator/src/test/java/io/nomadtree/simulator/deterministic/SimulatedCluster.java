@@ -232,7 +232,10 @@ final class SimulatedCluster {
 
     @Override
     public void send(int targetNodeId, Channel channel, MessageLite message) {
-      if (!(message instanceof ReplicaMessage raft) || (raftIsolatedNodeId != nodeId && raftIsolatedNodeId != targetNodeId && raftFilter.test(targetNodeId, raft))) {
+      if (!(message instanceof ReplicaMessage raft)
+          || (raftIsolatedNodeId != nodeId
+              && raftIsolatedNodeId != targetNodeId
+              && raftFilter.test(targetNodeId, raft))) {
         delegate.send(targetNodeId, channel, message);
       }
     }

@@ -7,9 +7,9 @@ import io.nomadtree.client.store.MemoryStore;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Placement;
 import io.nomadtree.server.auth.Principal;
-import io.nomadtree.server.simulation.MemoryObjectStore;
 import io.nomadtree.server.retention.RetentionPolicy;
 import io.nomadtree.server.simulation.FaultInjector;
+import io.nomadtree.server.simulation.MemoryObjectStore;
 import io.nomadtree.server.simulation.Simulation;
 import io.nomadtree.simulator.checker.CheckResult;
 import java.util.ArrayList;
@@ -103,7 +103,8 @@ final class StormScenario {
     Set<FaultInjector.Fault> faults =
         random.nextBoolean() ? Set.of() : EnumSet.allOf(FaultInjector.Fault.class);
     FaultInjector injector = new FaultInjector(simulation, faults, cluster::canLoseDisk);
-    RandomOperator operator = random.nextInt(4) == 0 ? new RandomOperator(simulation, cluster) : null;
+    RandomOperator operator =
+        random.nextInt(4) == 0 ? new RandomOperator(simulation, cluster) : null;
     List<SimulatedDevice> devices = fleet.getDevices();
     for (int step = 0; step < STEP_COUNT; step++) {
       if (step % ISOLATION_PERIOD_STEP_COUNT == ISOLATION_PERIOD_STEP_COUNT / 2) {
@@ -115,7 +116,9 @@ final class StormScenario {
         SimulatedDevice device = devices.get(index);
         if (!device.isSyncing() && random.nextInt(3) == 0) {
           NodeId account = index == 0 ? null : accounts.get(index - 1);
-          device.getDevice().transact(account == null ? this::changeOffer : tx -> placeOrder(tx, account));
+          device
+              .getDevice()
+              .transact(account == null ? this::changeOffer : tx -> placeOrder(tx, account));
           device.startSync(0.02);
         }
       }
