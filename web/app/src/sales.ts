@@ -126,6 +126,15 @@ export function listOrders(reader: TreeReader, account: NodeId): Order[] {
   return listNewestFirst(reader, account, "orders").map((node) => toOrder(reader, node));
 }
 
+/** Counts and sums the orders of all accounts in `month`, which is "YYYY-MM" in UTC. */
+export function sumMonth(reader: TreeReader, month: string) {
+  const [totals] = reader.queryTotals("/sales/accounts/*/orders/*", {
+    where: [{ field: "time", prefix: month }],
+    sum: { total: "total" },
+  });
+  return { count: totals?.count, total: totals?.invalidCount ? undefined : totals?.sums.total };
+}
+
 export function listNotes(reader: TreeReader, account: NodeId) {
   return listNewestFirst(reader, account, "notes").map((node) => ({
     ...toEntry(node),

@@ -57,7 +57,10 @@ export {
   type ValueInput,
 } from "./model/values.js";
 export { NODE_NAME, type ChildPage, type ChildQuery } from "./query/child-query.js";
+export type { FieldCondition } from "./query/field-condition.js";
+export type { NodeQuery } from "./query/query-cache.js";
 export { foldSearchText, foldText } from "./query/sort-keys.js";
+export type { TotalsGroup, TotalsQuery } from "./query/totals.js";
 export { RetryConflictError, type CurrentFacts, type RetryConflict } from "./retry/conflict.js";
 export type { Amendments } from "./retry/replayer.js";
 export * from "./server-client.js";

@@ -17,7 +17,7 @@ test("an erasure leaves no copy in the store's files, and a late order commits",
       id: string;
       pending: { copy: string }[];
     };
-  const { office, acme, bolt, openRep } = await createTree(cluster);
+  const { path, office, acme, bolt, openRep } = await createTree(cluster);
   const directory = await createDirectory();
   const secrets = [createSecret(), createSecret(), createSecret(), createSecret()] as const;
   const [committed, refused, found, late] = secrets;
@@ -32,6 +32,12 @@ test("an erasure leaves no copy in the store's files, and a late order commits",
     tx.add(acme, "total", 5);
     tx.set(acme, "phone", late);
   });
+  let phones: unknown[] = [];
+  rep.watch(
+    (reader) => reader.queryTotals(`${path}/*`, { groupBy: ["phone"] }),
+    (groups) => (phones = groups.flatMap(({ key }) => key)),
+  );
+  expect(phones).toContain(late);
   const listCopies = () => Promise.all(secrets.map((text) => listFilesWithText(directory, text)));
   expect((await listCopies()).map((files) => files.length > 0)).toEqual([true, true, true, true]);
 
@@ -48,6 +54,7 @@ test("an erasure leaves no copy in the store's files, and a late order commits",
   expect((await listCopies()).flat()).toEqual([]);
   const [earlier] = await office.server.readSubtree(acme, { at: before });
   expect(earlier?.erasedFields).toEqual(["phone"]);
+  expect(phones).toEqual([null, "1"]);
   await rep.close();
   const reopened = await openRep({}, await DirectoryStorage.open(directory));
   expect(readField(reopened, acme, "phone")).toBeUndefined();

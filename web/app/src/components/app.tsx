@@ -4,7 +4,8 @@ import { formatError } from "../../../site-support/errors.js";
 import { useRoute } from "../../../site-support/route.js";
 import { useOrphanedDrafts } from "../drafts.js";
 import { useAutoSync, useLiveQuery, useOutbox, useSession } from "../hooks.js";
-import { listAccounts, type Account } from "../sales.js";
+import { formatMoney } from "../format.js";
+import { listAccounts, sumMonth, type Account } from "../sales.js";
 import { hasExpiredToken, signOut } from "../session.js";
 import { AccountPage } from "./account-page.js";
 import { OrderPage } from "./order-page.js";
@@ -124,6 +125,17 @@ function SyncFailure({ error }: { error: unknown }) {
   );
 }
 
+function MonthlyTotal() {
+  const month = new Date().toISOString().slice(0, "YYYY-MM".length);
+  const { count, total } = useLiveQuery((reader) => sumMonth(reader, month), [month]);
+  return (
+    <p class="monthly-total">
+      This month: <strong>{formatMoney(total)}</strong> in {count}{" "}
+      {count === 1 ? "order" : "orders"}
+    </p>
+  );
+}
+
 function AccountList({ accounts, selected }: { accounts: Account[]; selected?: Account }) {
   const [search, setSearch] = useState("");
   const words = foldSearchText(search).split(" ");
@@ -132,6 +144,7 @@ function AccountList({ accounts, selected }: { accounts: Account[]; selected?: A
   );
   return (
     <nav aria-label="Accounts">
+      <MonthlyTotal />
       <input
         type="search"
         aria-label="Search accounts"

@@ -1,7 +1,7 @@
 import type { NodeId } from "../model/ids.js";
 import type { Value } from "../model/values.js";
 import { PackedStrings } from "./packed-strings.js";
-import { toSearchText, toSortKey } from "./sort-keys.js";
+import { joinSearchTexts, toSortKey } from "./sort-keys.js";
 
 const ID_LENGTH = 40;
 
@@ -13,11 +13,7 @@ export type IndexEntry = string;
 
 /** @param values those of the sort field, and then of the search fields */
 export function createEntry(id: NodeId, values: readonly Value[]): IndexEntry {
-  const parts = [toSortKey(values[0] ?? null), "\0", id];
-  for (let index = 1; index < values.length; index++) {
-    parts.push(toSearchText(values[index] ?? null), " ");
-  }
-  return parts.join("");
+  return [toSortKey(values[0] ?? null), "\0", id, joinSearchTexts(values.slice(1))].join("");
 }
 
 /** Takes an entry or a position. */

@@ -3,7 +3,7 @@ import type { NodeId } from "../model/ids.js";
 import { toValue, type ValueInput } from "../model/values.js";
 import type { TreeNode } from "../view/tree-node.js";
 import { getEntryId, type ChildIndex } from "./child-index.js";
-import { foldSearchText, toSortKey } from "./sort-keys.js";
+import { listSearchWords, toSortKey } from "./sort-keys.js";
 
 /** Stands for the node's name where a query takes a field. */
 export const NODE_NAME = "";
@@ -11,7 +11,7 @@ export const NODE_NAME = "";
 const DEFAULT_LIMIT = 100;
 const CURSOR = /^[0-4][^\0]*\0[0-9a-f]{40}$/;
 
-/** Selects, sorts and pages the children of one node. */
+/** Searches, sorts and pages a list of nodes. */
 export interface ChildQuery {
   /** The field to sort by. The default is `NODE_NAME`. Equal values are ordered by node ID. */
   readonly orderBy?: string;
@@ -55,7 +55,7 @@ export function selectPage(
 ): { ids: NodeId[]; next: string | undefined } {
   const { limit = DEFAULT_LIMIT, descending = false, search = "" } = query;
   checkFormat(Number.isInteger(limit) && limit > 0, `limit ${limit} is not an integer from 1`);
-  const words = foldSearchText(search).split(" ").filter(Boolean);
+  const words = listSearchWords(search);
   const { lower, upper } = getBounds(query);
   const collect = (index: ChildIndex) => {
     const matches = [];
@@ -72,16 +72,31 @@ export function selectPage(
   return { ids: matches.slice(0, limit).map(getEntryId), next };
 }
 
-/** Returns an inclusive and an exclusive bound on the positions. */
-function getBounds({ min, max, after, descending }: ChildQuery) {
+/**
+ * The sort keys from `lower` up to but without `upper`. It also bounds the positions that have
+ * those keys, because U+0001 follows their separator.
+ */
+export interface KeyRange {
+  readonly lower: string;
+  readonly upper: string;
+}
+
+/** The bounds are inclusive, and leave out values of other types. */
+export function createKeyRange(min: ValueInput | undefined, max: ValueInput | undefined): KeyRange {
   const [minKey, maxKey] = [min, max].map((bound) =>
     bound === undefined ? undefined : toSortKey(toValue(bound)),
   );
   const type = (minKey ?? maxKey)?.charAt(0);
   checkFormat(!maxKey || maxKey.startsWith(type ?? ""), "min and max have different types");
-  let lower = minKey ?? type ?? "";
-  // U+0001 follows the separator of each position with that key.
-  let upper = maxKey ? `${maxKey}\x01` : String(Number(type ?? 8) + 1);
+  return {
+    lower: minKey ?? type ?? "",
+    upper: maxKey ? `${maxKey}\x01` : String(Number(type ?? 8) + 1),
+  };
+}
+
+/** Returns the bounds on the positions of the page. */
+function getBounds({ min, max, after, descending }: ChildQuery): KeyRange {
+  let { lower, upper } = createKeyRange(min, max);
   if (after !== undefined) {
     checkFormat(CURSOR.test(after), `after "${after}" is not the next of a page`);
     upper = descending && after < upper ? after : upper;

@@ -55,8 +55,18 @@ export function toSortKey(value: Value): string {
   return value instanceof Decimal ? `2${encodeNumber(value)}` : `4${value.ref}`;
 }
 
+/** Returns the folded words of a search. */
+export function listSearchWords(search: string): string[] {
+  return foldSearchText(search).split(" ").filter(Boolean);
+}
+
+/** Returns the text that a search reads. A space follows each value, so no word spans two. */
+export function joinSearchTexts(values: readonly Value[]): string {
+  return values.map((value) => `${toSearchText(value)} `).join("");
+}
+
 /** Returns the folded text of a string or a decimal, and otherwise the empty string. */
-export function toSearchText(value: Value): string {
+function toSearchText(value: Value): string {
   if (typeof value === "string") {
     return foldSearchText(value);
   }

@@ -1,25 +1,24 @@
-import type { NodeId } from "../model/ids.js";
 import type { ChangedIds } from "../store/replica.js";
-import type { TreeReader } from "../view/tree-reader.js";
+import { Dependencies, type TreeReader } from "../view/tree-reader.js";
 import { callListener, type Dispatcher } from "./listeners.js";
 import { ResultSnapshot } from "./result-snapshot.js";
 
 export type Query<T> = (reader: TreeReader) => T;
 
 interface LiveQuery {
-  readonly dependencies: Set<NodeId>;
+  readonly dependencies: Dependencies;
   readonly run: () => void;
 }
 
 /**
  * Runs each query again after a change to a node that it read, to an ancestor of one, or to a child
- * of either. The listener hears only of a result that is not deeply equal to the last.
+ * of either, and after every change if it has used a path pattern. The listener hears only of a result that is not deeply equal to the last.
  */
 export class LiveQueries {
   readonly #queries = new Set<LiveQuery>();
 
   constructor(
-    private readonly read: <T>(query: Query<T>, dependencies: Set<NodeId>) => T,
+    private readonly read: <T>(query: Query<T>, dependencies: Dependencies) => T,
     private readonly dispatch: Dispatcher,
   ) {}
 
@@ -27,13 +26,18 @@ export class LiveQueries {
     return this.#queries.size === 0;
   }
 
+  usesQueryKey(key: string): boolean {
+    return [...this.#queries].some(({ dependencies }) => dependencies.queryKeys.has(key));
+  }
+
   /** Reports the first result before it returns, and returns a function that ends the query. */
   add<T>(query: Query<T>, onResult: (result: T) => void, onError: (error: unknown) => void) {
-    const dependencies = new Set<NodeId>();
+    const dependencies = new Dependencies();
     let last: ResultSnapshot | undefined;
     const run = () => {
       const previous = last;
-      dependencies.clear();
+      dependencies.ids.clear();
+      dependencies.queryKeys.clear();
       let result;
       try {
         result = this.read(query, dependencies);
@@ -57,7 +61,10 @@ export class LiveQueries {
     const ids = changedIds === "all" ? undefined : [...changedIds];
     this.dispatch(() => {
       for (const { dependencies, run } of this.#queries) {
-        if (ids?.some((id) => dependencies.has(id)) ?? true) {
+        if (
+          dependencies.queryKeys.size > 0 ||
+          (ids?.some((id) => dependencies.ids.has(id)) ?? true)
+        ) {
           run();
         }
       }

@@ -1,9 +1,10 @@
 import { dequal } from "dequal";
 import type { ChunkLog } from "../generated/nomadtree/web/store_pb.js";
-import { toTimestamp, type NodeId } from "../model/ids.js";
+import { toTimestamp } from "../model/ids.js";
 import { Scope } from "../model/scope.js";
 import type { SubjectSelection } from "../model/token-subject.js";
 import type { Commit, ResolvedRefusal, Verdict } from "../model/transaction.js";
+import { QueryCache } from "../query/query-cache.js";
 import { DeviceStore, ignoreStoreFailure, UNKNOWN_SEQUENCE } from "../store/device-store.js";
 import { LocalLocks } from "../store/local-locks.js";
 import { MemoryReplica } from "../store/memory-replica.js";
@@ -19,7 +20,7 @@ import type { Storage } from "../store/storage.js";
 import { writeIndexes } from "../store/stored-indexes.js";
 import { listStoreNames, openSubjectStore, recordLastSubject } from "../store/subject-stores.js";
 import { LocalView } from "../view/local-view.js";
-import { OverlayReader } from "../view/tree-reader.js";
+import { OverlayReader, type Dependencies } from "../view/tree-reader.js";
 import { Listeners, type Dispatcher } from "./listeners.js";
 import { LiveQueries, type Query } from "./live-queries.js";
 import { canRecoverEntries, recoverEntries } from "./outbox-recovery.js";
@@ -61,6 +62,7 @@ export class LocalState {
     (query, dependencies) => this.read(query, dependencies),
     this.#dispatch,
   );
+  readonly #queries = new QueryCache((key) => this.liveQueries.usesQueryKey(key));
   store: DeviceStore;
   outbox: Outbox;
   #replica: Replica = new MemoryReplica();
@@ -116,12 +118,13 @@ export class LocalState {
     return this.#view && !this.replica.hasFailed ? this.#view : this.getView();
   }
 
-  read<T>(query: Query<T>, dependencies?: Set<NodeId>): T {
-    const reader = new OverlayReader(this.getView().overlay, dependencies);
+  read<T>(query: Query<T>, dependencies?: Dependencies): T {
+    const reader = new OverlayReader(this.getView(), dependencies);
     try {
       return query(reader);
     } finally {
       reader.close();
+      this.#queries.evictQueries();
       this.#dropFailedReplica();
       this.#queueIndexWrite();
     }
@@ -163,7 +166,7 @@ export class LocalState {
   /** Removes the replica, and its bytes from the files. The caller is inside `runExclusive`. */
   async eraseReplica(): Promise<void> {
     // Windows cannot delete an open file.
-    this.setReplica(new MemoryReplica());
+    this.#dropReplica();
     this.#isReloadDue = true;
     await clearReplica(this.store);
     this.#isReloadDue = false;
@@ -210,10 +213,13 @@ export class LocalState {
 
   /** Discards the view after a change of the verdicts, or of the replica's `changedIds`. */
   publishRebuild(cause: ChangeCause, changedIds: ChangedIds, verdicts: readonly Verdict[] = []) {
-    const formerIds = this.#view?.changedIds ?? [];
+    const formerIds = this.#view?.overlay.changeLog ?? [];
+    this.#queries.markChanged(changedIds);
     this.#view = undefined;
     if (!this.liveQueries.isEmpty) {
-      this.liveQueries.update(uniteChangedIds([changedIds, formerIds, this.getView().changedIds]));
+      this.liveQueries.update(
+        uniteChangedIds([changedIds, formerIds, this.getView().overlay.changeLog]),
+      );
     }
     verdicts.forEach((verdict) => this.verdictListeners.publish(verdict));
     this.changeListeners.publish(cause);
@@ -235,11 +241,16 @@ export class LocalState {
     return generation === unreadable?.generation && fileVersion === unreadable.fileVersion;
   }
 
+  #dropReplica(): void {
+    this.setReplica(new MemoryReplica());
+    this.#queries.markChanged("all");
+  }
+
   /** Continues with an empty replica after a failed read, so that saves still work. */
   #dropFailedReplica(): void {
     if (this.replica.hasFailed) {
       this.#unreadableLog = this.store.chunkLog;
-      this.setReplica(new MemoryReplica());
+      this.#dropReplica();
       this.#isReloadDue = true;
       this.#queueCatchUp();
     }
@@ -294,7 +305,7 @@ export class LocalState {
       this.#unreadableLog = store.chunkLog;
     } else if (result === "lost") {
       // A damaged replica can be downloaded again, and must not block the outbox.
-      this.setReplica(new MemoryReplica());
+      this.#dropReplica();
       this.#isReloadDue = true;
       await clearReplica(store);
     }
@@ -368,7 +379,13 @@ export class LocalState {
   #buildView(): LocalView {
     const { watermark, epoch, rules } = this.store.state;
     const scope = this.isReplicaUnreadable ? [] : this.store.state.scope;
-    const view = new LocalView(this.replica, Scope.from(scope), toTimestamp(watermark), rules);
+    const view = new LocalView(
+      this.replica,
+      Scope.from(scope),
+      toTimestamp(watermark),
+      rules,
+      this.#queries,
+    );
     for (const { transaction, verdict, verdictMessage } of this.outbox.uncovered) {
       // A copy of the store can have uploaded it, so that a download covered it before its verdict.
       const isInReplica = verdictMessage.epoch === epoch && verdictMessage.timestamp <= watermark;

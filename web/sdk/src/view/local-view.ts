@@ -3,6 +3,7 @@ import { ZERO_TIMESTAMP, type NodeId, type Timestamp } from "../model/ids.js";
 import { findCreatedNode, mapNodes, type Operation } from "../model/operation.js";
 import type { Scope } from "../model/scope.js";
 import type { CommittedVerdict, Transaction } from "../model/transaction.js";
+import { QueryCache } from "../query/query-cache.js";
 import type { Replica } from "../store/replica.js";
 import { applyEffect, applyFallback } from "./effects.js";
 import { Guards } from "./guards.js";
@@ -18,8 +19,6 @@ import { ReplicaNodes } from "./replica-nodes.js";
 export class LocalView {
   readonly overlay: Overlay;
   readonly guards: Guards;
-  /** Each node that the view shows differently from the replica, and its parents. */
-  readonly changedIds = new Set<NodeId>();
   #sourcesByTarget: Map<NodeId, Set<NodeId>> | undefined;
 
   constructor(
@@ -27,6 +26,7 @@ export class LocalView {
     scope: Scope,
     readonly watermark: Timestamp,
     readonly rules?: RuleSet,
+    readonly queries = new QueryCache(() => false),
   ) {
     this.overlay = new Overlay(new ReplicaNodes(replica, scope));
     this.guards = new Guards(this.overlay);
@@ -80,9 +80,7 @@ export class LocalView {
   /** Makes the changes so far permanent, and returns the nodes and parents that they touched. */
   keepChanges(): NodeId[] {
     this.#sourcesByTarget = undefined;
-    const touchedIds = this.overlay.keepChanges();
-    touchedIds.forEach((id) => this.changedIds.add(id));
-    return touchedIds;
+    return this.overlay.keepChanges();
   }
 
   /** Returns the nodes that have had a live reference to `target` since the last save. */

@@ -2,9 +2,10 @@ import type { NodeId, Timestamp } from "../model/ids.js";
 import { Scope } from "../model/scope.js";
 import type { Value } from "../model/values.js";
 import { ChildIndex, createEntry } from "../query/child-index.js";
-import { listIndexFields, NODE_NAME, selectPage, type ChildQuery } from "../query/child-query.js";
+import { listIndexFields, selectPage, type ChildQuery } from "../query/child-query.js";
+import { EncodedNode } from "../wire/encoded-node.js";
 import type { ReplicaNodes } from "./replica-nodes.js";
-import { BASE_INCARNATION, getName, type Position, type ViewNode } from "./view-node.js";
+import { BASE_INCARNATION, selectValues, type Position, type ViewNode } from "./view-node.js";
 
 /**
  * A node that took a name, and those that had it then. Effects are applied without their guards, so
@@ -29,10 +30,18 @@ export class Overlay {
   readonly #holdersByPosition = new Map<string, Holder>();
   readonly #childrenByParent = new Map<NodeId, Set<NodeId>>();
   readonly #positionedIds = new Set<NodeId>();
-  /** Each changed node and its parent, since the last call of `keepChanges`. */
-  #touchedIds: NodeId[] = [];
+  readonly #changeLog: NodeId[] = [];
+  #keptChangeCount = 0;
 
   constructor(private readonly replicaNodes: ReplicaNodes) {}
+
+  /**
+   * The append-only list of the nodes that local transactions and their rollbacks have changed, with
+   * their former and new parents.
+   */
+  get changeLog(): readonly NodeId[] {
+    return this.#changeLog;
+  }
 
   /** Returns the node, also if it has ended, or undefined if it is unknown. */
   findNode(id: NodeId): ViewNode | undefined {
@@ -81,15 +90,40 @@ export class Overlay {
 
   /** Returns the children of a parent that has not ended, in any order. */
   getChildren(parent: NodeId): ViewNode[] {
-    const localIds = this.#childrenByParent.get(parent) ?? new Set();
-    const candidates = [...localIds].flatMap((id) => this.#changedNodes.get(id) ?? []);
-    for (const stored of this.replicaNodes.replica.getChildren(parent)) {
-      if (!localIds.has(stored.id)) {
-        candidates.push(this.#changedNodes.get(stored.id) ?? this.replicaNodes.decodeNode(stored));
+    return this.listChildren(parent).map((child) =>
+      child instanceof EncodedNode ? this.replicaNodes.decodeNode(child) : child,
+    );
+  }
+
+  /**
+   * As `getChildren`, without decoding the unchanged ones.
+   *
+   * @param name selects the children with that name. Pending work can give it to several
+   */
+  listChildren(parent: NodeId, name?: string): (ViewNode | EncodedNode)[] {
+    const { replica } = this.replicaNodes;
+    const position = this.#createPosition(parent, name ?? "");
+    const children: (ViewNode | EncodedNode)[] = [];
+    const addChanged = (node: ViewNode | undefined) => {
+      if (node && (name === undefined ? isChild : isAt)(node, position)) {
+        children.push(node);
+      }
+    };
+    const localIds = this.#childrenByParent.get(parent);
+    localIds?.forEach((id) => addChanged(this.#changedNodes.get(id)));
+    if (position.parentIncarnation === BASE_INCARNATION) {
+      for (const stored of name === undefined
+        ? replica.getChildren(parent)
+        : [replica.findChild(parent, name)]) {
+        const changed = stored && this.#changedNodes.get(stored.id);
+        if (stored && !changed) {
+          children.push(stored);
+        } else if (changed && !localIds?.has(changed.id)) {
+          addChanged(changed);
+        }
       }
     }
-    const position = this.#createPosition(parent, "");
-    return candidates.filter((child) => isChild(child, position));
+    return children;
   }
 
   /** Returns one page of the children of a parent that has not ended. */
@@ -99,9 +133,7 @@ export class Overlay {
     const local = [];
     for (const node of this.#changedNodes.values()) {
       if (isChild(node, position)) {
-        const getValue = (field: string) =>
-          field === NODE_NAME ? getName(node) : (node.fields.get(field) ?? null);
-        local.push(createEntry(node.id, fields.map(getValue)));
+        local.push(createEntry(node.id, selectValues(node, fields)));
       }
     }
     const stored =
@@ -143,7 +175,7 @@ export class Overlay {
     }
     node.position = position;
     this.#undoLog.push(() => (node.position = previous));
-    this.#touchedIds.push(parent);
+    this.#logChange(parent);
     const siblings = this.#childrenByParent.get(parent) ?? new Set();
     if (!siblings.has(node.id)) {
       this.#childrenByParent.set(parent, siblings.add(node.id));
@@ -197,8 +229,8 @@ export class Overlay {
 
   /** Makes the changes so far permanent, and returns the nodes and parents that they touched. */
   keepChanges(): NodeId[] {
-    const touchedIds = this.#touchedIds;
-    this.#touchedIds = [];
+    const touchedIds = this.#changeLog.slice(this.#keptChangeCount);
+    this.#keptChangeCount = this.#changeLog.length;
     this.#undoLog.length = 0;
     return touchedIds;
   }
@@ -225,8 +257,14 @@ export class Overlay {
     if (!this.#changedNodes.has(node.id)) {
       this.#putEntry(this.#changedNodes, node.id, node);
     }
-    this.#touchedIds.push(node.id, changed.position?.parent ?? node.id);
+    this.#logChange(node.id);
+    this.#logChange(changed.position?.parent ?? node.id);
     return changed;
+  }
+
+  #logChange(id: NodeId): void {
+    this.#changeLog.push(id);
+    this.#undoLog.push(() => this.#changeLog.push(id));
   }
 
   #putEntry<K, V>(map: Map<K, V>, key: K, value: V): void {

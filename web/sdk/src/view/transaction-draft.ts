@@ -31,7 +31,7 @@ export class TransactionDraft {
     readonly view: LocalView,
     readonly id: TransactionId,
   ) {
-    this.reader = new OverlayReader(view.overlay);
+    this.reader = new OverlayReader(view);
     this.#restriction = new FallbackRestriction(view.overlay);
     this.rules = view.rules?.rules.length
       ? new RuleChecker(view.rules, view.overlay, this.insertedIds)

@@ -4,6 +4,9 @@ import { selectSpelling } from "../model/node-names.js";
 import { formatPath, parsePath } from "../model/paths.js";
 import { compareText } from "../model/values.js";
 import type { ChildPage, ChildQuery } from "../query/child-query.js";
+import type { NodeQuery, QueryCache } from "../query/query-cache.js";
+import type { TotalsGroup, TotalsQuery } from "../query/totals.js";
+import type { LocalView } from "./local-view.js";
 import type { Overlay } from "./overlay.js";
 import { createNotCarried, TreeNode } from "./tree-node.js";
 import { getPresentFields, type ViewNode } from "./view-node.js";
@@ -24,16 +27,41 @@ export interface TreeReader {
   getChildren(parent: NodeAddress): TreeNode[];
   /** Returns one page of the carried children. It uses an index, and decodes only that page. */
   queryChildren(parent: NodeAddress, query?: ChildQuery): ChildPage;
+  /**
+   * Returns one page of the carried nodes that match `pattern`. In a field, each leading "../" goes
+   * up to the parent. The first call scans the nodes, and later ones read only what has changed.
+   */
+  queryNodes(pattern: `/${string}`, query?: NodeQuery): ChildPage;
+  /**
+   * Counts and sums the nodes, which it selects and reads as `queryNodes` does. Returns the groups
+   * in the order of their keys, and exactly one without `groupBy`.
+   */
+  queryTotals<SumName extends string = never>(
+    pattern: `/${string}`,
+    query?: TotalsQuery<SumName>,
+  ): TotalsGroup<SumName>[];
+}
+
+/** What one run of a query has read. */
+export class Dependencies {
+  /** The nodes whose change, or whose child's, can alter the result. */
+  readonly ids = new Set<NodeId>();
+  /** Those of the `QueryCache`. Any change can alter the result of such a query. */
+  readonly queryKeys = new Set<string>();
 }
 
 export class OverlayReader implements TreeReader {
   #isClosed = false;
+  private readonly overlay: Overlay;
+  private readonly queries: QueryCache;
 
-  /** @param dependencies receives the nodes whose change, or whose child's, can alter a result */
   constructor(
-    private readonly overlay: Overlay,
-    private readonly dependencies?: Set<NodeId>,
-  ) {}
+    view: LocalView,
+    private readonly dependencies?: Dependencies,
+  ) {
+    this.overlay = view.overlay;
+    this.queries = view.queries;
+  }
 
   findNode(address: NodeAddress): TreeNode | undefined {
     const { node, missingNames } = this.#locateNode(address);
@@ -52,8 +80,23 @@ export class OverlayReader implements TreeReader {
   }
 
   queryChildren(parent: NodeAddress, query: ChildQuery = {}): ChildPage {
-    const { ids, next } = this.overlay.queryChildren(this.getViewNode(parent).id, query);
-    return { nodes: ids.flatMap((id) => this.overlay.findNode(id) ?? []).map(toTreeNode), next };
+    return this.#loadPage(this.overlay.queryChildren(this.getViewNode(parent).id, query));
+  }
+
+  queryNodes(pattern: `/${string}`, query: NodeQuery = {}): ChildPage {
+    this.checkOpen();
+    const { overlay, dependencies } = this;
+    return this.#loadPage(
+      this.queries.queryNodes(overlay, pattern, query, dependencies?.queryKeys),
+    );
+  }
+
+  queryTotals<SumName extends string>(
+    pattern: `/${string}`,
+    query: TotalsQuery<SumName> = {},
+  ): TotalsGroup<SumName>[] {
+    this.checkOpen();
+    return this.queries.queryTotals(this.overlay, pattern, query, this.dependencies?.queryKeys);
   }
 
   getViewNode(address: NodeAddress): ViewNode {
@@ -91,6 +134,10 @@ export class OverlayReader implements TreeReader {
     this.#isClosed = true;
   }
 
+  #loadPage({ ids, next }: { ids: NodeId[]; next: string | undefined }): ChildPage {
+    return { nodes: ids.flatMap((id) => this.overlay.findNode(id) ?? []).map(toTreeNode), next };
+  }
+
   /** For a path that ends early, returns its last node and the names up to the missing one. */
   #locateNode(address: NodeAddress): { node: ViewNode | undefined; missingNames?: string[] } {
     this.checkOpen();
@@ -107,7 +154,7 @@ export class OverlayReader implements TreeReader {
       id = child.id;
     }
     if (this.dependencies) {
-      this.overlay.getLineage(id).forEach((ancestor) => this.dependencies?.add(ancestor));
+      this.overlay.getLineage(id).forEach((ancestor) => this.dependencies?.ids.add(ancestor));
     }
     return { node: this.overlay.findLiveNode(id), missingNames };
   }

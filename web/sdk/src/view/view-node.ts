@@ -1,6 +1,7 @@
 import type { NodeId, Timestamp } from "../model/ids.js";
 import type { Scope } from "../model/scope.js";
 import type { Value } from "../model/values.js";
+import { NODE_NAME } from "../query/child-query.js";
 
 /** The incarnation of a node of the replica, and of a node that the device does not carry. */
 export const BASE_INCARNATION = 0;
@@ -36,6 +37,13 @@ export interface ViewNode {
 export function findValue(node: ViewNode | undefined, field: string): Value | undefined {
   const value = node?.fields.get(field);
   return value === undefined && node?.scope.carriesFields ? null : value;
+}
+
+/** Returns the values of a query's `fields`, with null for one that the device does not carry. */
+export function selectValues(node: ViewNode, fields: readonly string[]): Value[] {
+  return fields.map((field) =>
+    field === NODE_NAME ? getName(node) : (node.fields.get(field) ?? null),
+  );
 }
 
 /** Returns a copy of the fields that have a value. */

@@ -52,6 +52,8 @@ final class DeviceRequests {
       case "uploadAttachments" -> new AttachmentRequests(device).upload(request);
       case "readAttachment" -> new AttachmentRequests(device).read(request);
       case "read" -> reads.read(request);
+      case "queryNodes" -> new QueryRequests(device).queryNodes(request);
+      case "queryTotals" -> new QueryRequests(device).queryTotals(request);
       case "readPage" -> reads.readPage(request);
       case "locate" -> reads.locate(request);
       case "pending" -> listPending(request);
@@ -65,7 +67,7 @@ final class DeviceRequests {
           throw Arguments.createMalformed(
               "unknown command \""
                   + command
-                  + "\"; expected subscribe, transact, sync, uploadAttachments, readAttachment, read, readPage, locate, pending, verdict, refusals, previewRetry, retry, dismiss or resetCache");
+                  + "\"; expected subscribe, transact, sync, uploadAttachments, readAttachment, read, queryNodes, queryTotals, readPage, locate, pending, verdict, refusals, previewRetry, retry, dismiss or resetCache");
     };
   }
 

@@ -30,13 +30,18 @@ public final class ChildIndex {
     /** {@code fields} are those of {@link ChildQuery#listIndexFields}. */
     public static Entry of(
         NodeId id, String name, Function<String, Value> getValue, List<String> fields) {
-      Function<String, Value> read =
-          field -> field.equals(ChildQuery.NODE_NAME) ? Values.ofText(name) : getValue.apply(field);
-      StringBuilder text = new StringBuilder();
-      for (String field : fields.subList(1, fields.size())) {
-        text.append(SortKeys.toSearchText(read.apply(field))).append(' ');
+      List<Value> values = new ArrayList<>(fields.size());
+      for (String field : fields) {
+        values.add(field.equals(ChildQuery.NODE_NAME) ? Values.ofText(name) : getValue.apply(field));
       }
-      return new Entry(SortKeys.toSortKey(read.apply(fields.get(0))) + '\0' + id, text.toString());
+      return of(id, values);
+    }
+
+    /** {@code values} are those of the sort field, and then of the search fields. */
+    static Entry of(NodeId id, List<Value> values) {
+      return new Entry(
+          SortKeys.toSortKey(values.get(0)) + '\0' + id,
+          SortKeys.joinSearchTexts(values.subList(1, values.size())));
     }
   }
 
@@ -77,13 +82,18 @@ public final class ChildIndex {
 
   /** Returns the index without the entries of {@code removedIds}, and then with {@code added}. */
   public ChildIndex replace(List<NodeId> removedIds, List<Node> added, List<String> fields) {
-    Set<String> removed = new HashSet<>();
-    removedIds.forEach(id -> removed.add(id.toString()));
+    Set<NodeId> removed = new HashSet<>(removedIds);
     List<Entry> entries = createEntries(added, fields);
     // Most downloads change only other fields, such as a price.
-    if (entries.size() == removed.size() && entries.stream().allMatch(this::hasEntry)) {
-      return this;
-    }
+    return entries.size() == removed.size() && entries.stream().allMatch(this::hasEntry)
+        ? this
+        : replaceEntries(removed, entries);
+  }
+
+  /** As {@link #replace}. It appends the remaining entries to {@code entries}. */
+  ChildIndex replaceEntries(Set<NodeId> removedIds, List<Entry> entries) {
+    Set<String> removed = new HashSet<>();
+    removedIds.forEach(id -> removed.add(id.toString()));
     for (int i = 0; i < getEntryCount(); i++) {
       String position = positions.get(i);
       if (!removed.contains(getIdText(position))) {
@@ -138,7 +148,7 @@ public final class ChildIndex {
     return matches;
   }
 
-  private boolean hasEntry(Entry entry) {
+  boolean hasEntry(Entry entry) {
     int index = positions.countBelow(entry.position);
     return index < getEntryCount()
         && entry.position.equals(positions.get(index))

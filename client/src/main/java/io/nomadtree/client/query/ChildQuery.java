@@ -10,7 +10,7 @@ import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** Selects, sorts and pages the children of one node. Immutable: each method returns a copy. */
+/** Searches, sorts and pages a list of nodes. Immutable: each method returns a copy. */
 public final class ChildQuery {
   /** Stands for the node's name where a query takes a field. */
   public static final String NODE_NAME = "";
@@ -24,6 +24,7 @@ public final class ChildQuery {
   boolean isDescending;
   private @Nullable String minKey;
   private @Nullable String maxKey;
+  private KeyRange range = KeyRange.of(null, null);
   int limit = DEFAULT_LIMIT;
   private @Nullable String cursor;
 
@@ -86,22 +87,18 @@ public final class ChildQuery {
 
   /** Returns the folded words of the search. */
   List<String> listWords() {
-    List<String> words =
-        new ArrayList<>(Arrays.asList(SortKeys.foldSearchText(searchText).split(" ")));
-    words.removeIf(String::isEmpty);
-    return words;
+    return SortKeys.listSearchWords(searchText);
   }
 
   /** Returns the inclusive bound on the positions of the page. */
   String getLowerBound() {
-    String bound = minKey != null ? minKey : maxKey != null ? maxKey.substring(0, 1) : "";
+    String bound = range.lower();
     return cursor != null && !isDescending && cursor.compareTo(bound) >= 0 ? cursor + '\0' : bound;
   }
 
-  /** Returns the exclusive bound. U+0001 follows the separator of each position with a key. */
+  /** Returns the exclusive bound. */
   String getUpperBound() {
-    char nextType = minKey != null ? (char) (minKey.charAt(0) + 1) : '9';
-    String bound = maxKey != null ? maxKey + '\1' : String.valueOf(nextType);
+    String bound = range.upper();
     return cursor != null && isDescending && cursor.compareTo(bound) < 0 ? cursor : bound;
   }
 
@@ -115,15 +112,11 @@ public final class ChildQuery {
     copy.limit = limit;
     copy.cursor = cursor;
     change.accept(copy);
-    check(
-        copy.minKey == null
-            || copy.maxKey == null
-            || copy.minKey.charAt(0) == copy.maxKey.charAt(0),
-        "min and max have different types");
+    copy.range = KeyRange.of(copy.minKey, copy.maxKey);
     return copy;
   }
 
-  private static void check(boolean isValid, String message) {
+  static void check(boolean isValid, String message) {
     if (!isValid) {
       throw new NomadtreeException(ErrorCode.MALFORMED, message);
     }

@@ -5,6 +5,9 @@ import io.nomadtree.core.Values;
 import io.nomadtree.protocol.Value;
 import java.math.BigDecimal;
 import java.text.Normalizer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Locale;
 import java.util.regex.Pattern;
 
@@ -64,8 +67,22 @@ public final class SortKeys {
     };
   }
 
+  /** Returns the folded words of a search. */
+  static List<String> listSearchWords(String search) {
+    List<String> words = new ArrayList<>(Arrays.asList(foldSearchText(search).split(" ")));
+    words.removeIf(String::isEmpty);
+    return words;
+  }
+
+  /** Returns the text that a search reads. A space follows each value, so no word spans two. */
+  static String joinSearchTexts(List<Value> values) {
+    StringBuilder text = new StringBuilder();
+    values.forEach(value -> text.append(toSearchText(value)).append(' '));
+    return text.toString();
+  }
+
   /** Returns the folded text of a string or a decimal, and otherwise the empty string. */
-  static String toSearchText(Value value) {
+  private static String toSearchText(Value value) {
     return value.hasDecimal()
         ? Values.toNumber(value).toPlainString()
         : foldSearchText(value.getText());

@@ -1,5 +1,6 @@
 package io.nomadtree.client.state;
 
+import io.nomadtree.client.query.QueryCache;
 import io.nomadtree.client.view.TreeReader;
 import java.lang.reflect.UndeclaredThrowableException;
 import java.util.Collections;
@@ -21,6 +22,7 @@ public final class LiveQuery<T extends @Nullable Object> {
   private final Consumer<T> resultListener;
   private final Consumer<RuntimeException> errorListener;
   private final Runnable removeListener;
+  private final QueryCache.Lease lease;
 
   /** The changes that no finished run covers. It also orders the accesses to the last result. */
   private final AtomicInteger changeCount = new AtomicInteger();
@@ -39,6 +41,7 @@ public final class LiveQuery<T extends @Nullable Object> {
     this.query = query;
     this.resultListener = resultListener;
     this.errorListener = errorListener;
+    lease = local.queries.createLease();
     removeListener = local.changeListeners.add(cause -> processChange());
     processChange();
   }
@@ -47,6 +50,7 @@ public final class LiveQuery<T extends @Nullable Object> {
   public void close() {
     isClosed = true;
     removeListener.run();
+    lease.close();
   }
 
   private void processChange() {
@@ -61,7 +65,7 @@ public final class LiveQuery<T extends @Nullable Object> {
   private void runQuery() {
     List<T> results;
     try {
-      results = local.read(this::listChangedResult);
+      results = local.read(reader -> lease.runQuery(() -> listChangedResult(reader)));
     } catch (Exception e) {
       hasResult = false;
       errorListener.accept(

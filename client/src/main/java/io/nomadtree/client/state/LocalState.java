@@ -1,6 +1,7 @@
 package io.nomadtree.client.state;
 
 import io.nomadtree.client.connection.ClientOptions;
+import io.nomadtree.client.query.QueryCache;
 import io.nomadtree.client.state.SubjectStores.SubjectStore;
 import io.nomadtree.client.store.DeviceState;
 import io.nomadtree.client.store.DeviceStore;
@@ -46,6 +47,11 @@ public final class LocalState implements AutoCloseable {
   public final Listeners<Resolution> resolutionListeners = new Listeners<>();
 
   final ClientOptions options;
+
+  /** Those of the current subject. */
+  final QueryCache queries = new QueryCache();
+
+  final DownloadChanges downloadChanges = new DownloadChanges(queries);
   private final SubjectStores stores;
   private final ReentrantLock lock = new ReentrantLock();
   private final AtomicLong lastTokenNumber = new AtomicLong();
@@ -85,6 +91,7 @@ public final class LocalState implements AutoCloseable {
                 selectedTokenNumber = tokenNumber;
                 if (stores.trySwitch(subject)) {
                   invalidateView();
+                  queries.clear();
                 }
               }
               return stores.getStore(subject);
@@ -181,7 +188,7 @@ public final class LocalState implements AutoCloseable {
         () -> {
           // Another thread can have selected another subject meanwhile.
           LocalView currentView =
-              target.equals(stores.getCurrent()) ? getView() : buildView(target);
+              target.equals(stores.getCurrent()) ? getView() : buildView(target, new QueryCache());
           TransactionBatch batch =
               new TransactionBatch(
                   target.store().readState(), target.outbox(), currentView, options);
@@ -218,6 +225,7 @@ public final class LocalState implements AutoCloseable {
     runExclusive(
         () -> {
           invalidateView();
+          queries.clear();
           store.eraseReplica(
               store.readState().toBuilder().clearResumeToken().clearCursor().clearScope().build());
         });
@@ -351,19 +359,19 @@ public final class LocalState implements AutoCloseable {
 
   private LocalView getView() {
     if (view == null) {
-      view = buildView(stores.getCurrent());
+      view = buildView(stores.getCurrent(), queries);
     }
     return view;
   }
 
-  private LocalView buildView(SubjectStore target) {
+  private LocalView buildView(SubjectStore target, QueryCache cache) {
     DeviceStore store = target.store();
     DeviceState state = store.readState();
     if (rules.getSource().getDigest() != state.getRules().getDigest()) {
       rules = new CompiledRules(state.getRules());
     }
     LocalView newView =
-        new LocalView(store, Scope.of(state.getScopeList()), state.getWatermark(), rules);
+        new LocalView(store, Scope.of(state.getScopeList()), state.getWatermark(), rules, cache);
     for (OutboxEntry entry : target.outbox().getUncovered()) {
       Verdict verdict = Outbox.getVerdict(entry);
       // A copy of the store can have uploaded it, so that a download covered it before its verdict.

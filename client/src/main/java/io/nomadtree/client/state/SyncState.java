@@ -287,6 +287,7 @@ public final class SyncState {
       ByteString cursor, ByteString previousToken, List<ByteString> chunks, ByteString token) {
     local.runExclusive(
         () -> {
+          local.downloadChanges.addChunks(store, cursor, previousToken, chunks, token);
           DeviceState state = getUnchangedState(cursor, previousToken);
           store.stageChunks(state.toBuilder().setResumeToken(token).build(), chunks);
         });
@@ -306,6 +307,8 @@ public final class SyncState {
       ByteString cursor, ByteString previousToken, List<ByteString> chunks, SyncEnd end) {
     local.runExclusive(
         () -> {
+          local.downloadChanges.addChunks(store, cursor, previousToken, chunks, ByteString.EMPTY);
+          local.downloadChanges.publishChanges();
           DeviceState state = getUnchangedState(cursor, previousToken);
           try {
             store.applyDownload(advanceState(state, end), chunks, cursor.isEmpty());

@@ -3,6 +3,10 @@ package io.nomadtree.client.view;
 import com.google.protobuf.ByteString;
 import io.nomadtree.client.query.ChildPage;
 import io.nomadtree.client.query.ChildQuery;
+import io.nomadtree.client.query.FieldCondition;
+import io.nomadtree.client.query.QueryCache;
+import io.nomadtree.client.query.TotalsGroup;
+import io.nomadtree.client.query.TotalsQuery;
 import io.nomadtree.client.store.Replica;
 import io.nomadtree.client.store.StoreException;
 import io.nomadtree.core.AppliedOperation;
@@ -41,8 +45,10 @@ public final class LocalView implements TreeReader {
   final Guards guards;
   final DisplayedTree tree;
   private final Effects effects;
+  private final QueryCache queries;
 
-  public LocalView(Replica replica, Scope scope, long watermark, CompiledRules rules) {
+  public LocalView(Replica replica, Scope scope, long watermark, CompiledRules rules, QueryCache queries) {
+    this.queries = queries;
     this.watermark = watermark;
     this.rules = rules;
     overlay = new Overlay(new ReplicaNodes(replica, scope));
@@ -127,6 +133,16 @@ public final class LocalView implements TreeReader {
   @Override
   public ChildPage queryChildren(NodeId parent, ChildQuery query) {
     return overlay.queryChildren(getLiveNode(parent), query);
+  }
+
+  @Override
+  public ChildPage queryNodes(String pattern, List<FieldCondition> where, ChildQuery query) {
+    return queries.queryNodes(overlay, pattern, where, query, this::getNode);
+  }
+
+  @Override
+  public List<TotalsGroup> queryTotals(String pattern, TotalsQuery query) {
+    return queries.queryTotals(overlay, pattern, query);
   }
 
   String selectChildName(NodeId parent, String name) {

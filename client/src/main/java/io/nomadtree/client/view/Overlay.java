@@ -3,10 +3,10 @@ package io.nomadtree.client.view;
 import io.nomadtree.client.query.ChildIndex;
 import io.nomadtree.client.query.ChildPage;
 import io.nomadtree.client.query.ChildQuery;
+import io.nomadtree.client.query.QuerySource;
 import io.nomadtree.client.view.ViewNode.Position;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Scope;
-import io.nomadtree.core.Values;
 import io.nomadtree.protocol.Value;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A node is <em>unknown</em> if neither layer has it. It may still exist on the server, so it
  * can be the parent of a local node.
  */
-final class Overlay {
+final class Overlay implements QuerySource<ViewNode> {
   /**
    * A node that took a name, and those that had it then. Effects are applied without their guards,
    * so a pending transaction can take a name that a download or a verdict has given away.
@@ -43,6 +44,7 @@ final class Overlay {
   private final Map<NodeId, ViewNode> changedNodes = new HashMap<>();
   private final Set<NodeId> positionedNodes = new HashSet<>();
   private final List<Runnable> undoLog = new ArrayList<>();
+  private final List<NodeId> changeLog = new ArrayList<>();
 
   // Both indexes keep former positions too, so each hit is compared with the node's position.
   private final Map<Position, Holder> holdersByPosition = new HashMap<>();
@@ -58,7 +60,8 @@ final class Overlay {
     return changed != null ? changed : replica.findNode(id);
   }
 
-  @Nullable ViewNode findLiveNode(NodeId id) {
+  @Override
+  public @Nullable ViewNode findLiveNode(NodeId id) {
     return isEnded(id) ? null : findNode(id);
   }
 
@@ -89,7 +92,7 @@ final class Overlay {
 
   @Nullable NodeId findParent(NodeId id) {
     ViewNode node = findNode(id);
-    return node == null || node.position == null ? null : node.position.parent();
+    return node == null ? null : node.findParent();
   }
 
   /** Returns the child of a parent that has not ended. A local child hides a downloaded one. */
@@ -113,10 +116,33 @@ final class Overlay {
   }
 
   /** Returns the children of a parent that has not ended, in any order. */
-  List<ViewNode> getChildren(ViewNode parent) {
+  @Override
+  public List<ViewNode> getChildren(ViewNode parent) {
+    return mergeChildren(parent, () -> replica.getChildren(parent.id));
+  }
+
+  @Override
+  public List<ViewNode> listNamedChildren(ViewNode parent, String name) {
+    List<ViewNode> children =
+        mergeChildren(
+            parent,
+            () -> {
+              ViewNode stored = replica.findChild(parent.id, name);
+              return stored == null ? List.of() : List.of(stored);
+            });
+    children.removeIf(child -> !child.getName().equals(name));
+    return children;
+  }
+
+  @Override
+  public List<NodeId> getChangeLog() {
+    return changeLog;
+  }
+
+  private List<ViewNode> mergeChildren(ViewNode parent, Supplier<List<ViewNode>> storedChildren) {
     Map<NodeId, ViewNode> candidates = new HashMap<>();
     if (parent.incarnation == ViewNode.BASE_INCARNATION) {
-      for (ViewNode stored : replica.getChildren(parent.id)) {
+      for (ViewNode stored : storedChildren.get()) {
         candidates.put(stored.id, changedNodes.getOrDefault(stored.id, stored));
       }
     }
@@ -136,11 +162,7 @@ final class Overlay {
     for (ViewNode node : changedNodes.values()) {
       if (isAt(node, new Position(parent.id, parent.incarnation, node.getName()))) {
         local.add(
-            ChildIndex.Entry.of(
-                node.id,
-                node.getName(),
-                field -> node.fields.getOrDefault(field, Values.ABSENT),
-                fields));
+ChildIndex.Entry.of(node.id, node.getName(), node::getValue, fields));
       }
     }
     ChildIndex stored =
@@ -178,6 +200,7 @@ final class Overlay {
     }
     node.position = position;
     undoLog.add(() -> node.position = previous);
+    logChange(parent);
     Set<NodeId> siblings = childrenByParent.computeIfAbsent(parent, key -> new HashSet<>());
     if (siblings.add(node.id)) {
       undoLog.add(() -> siblings.remove(node.id));
@@ -253,11 +276,20 @@ final class Overlay {
 
   private ViewNode markChanged(ViewNode node) {
     ViewNode changed = changedNodes.get(node.id);
-    if (changed != null) {
-      return changed;
+    if (changed == null) {
+      changed = node;
+      putEntry(changedNodes, node.id, node);
     }
-    putEntry(changedNodes, node.id, node);
-    return node;
+    logChange(changed.id);
+    if (changed.position != null) {
+      logChange(changed.position.parent());
+    }
+    return changed;
+  }
+
+  private void logChange(NodeId id) {
+    changeLog.add(id);
+    undoLog.add(() -> changeLog.add(id));
   }
 
   private <K, V> void putEntry(Map<K, V> map, K key, V value) {

@@ -1,5 +1,6 @@
 package io.nomadtree.client.view;
 
+import io.nomadtree.client.query.QuerySource;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Scope;
 import io.nomadtree.core.Values;
@@ -12,7 +13,7 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** One validity interval of a node in the local view. Only {@link Overlay} changes it. */
-final class ViewNode {
+final class ViewNode implements QuerySource.Node {
   /** The incarnation of a node of the replica, and of a node that the device does not carry. */
   static final int BASE_INCARNATION = 0;
 
@@ -48,7 +49,28 @@ final class ViewNode {
     initialScope = scope;
   }
 
-  String getName() {
+  @Override
+  public NodeId getId() {
+    return id;
+  }
+
+  @Override
+  public @Nullable NodeId findParent() {
+    return position == null ? null : position.parent();
+  }
+
+  @Override
+  public int getIncarnation() {
+    return incarnation;
+  }
+
+  @Override
+  public Value getValue(String field) {
+    return fields.getOrDefault(field, Values.ABSENT);
+  }
+
+  @Override
+  public String getName() {
     return position == null ? "" : position.name();
   }
 
@@ -62,7 +84,7 @@ final class ViewNode {
     presentFields.values().removeIf(Values::isAbsent);
     return new TreeNode(
         id,
-        position == null ? null : position.parent(),
+        findParent(),
         getName(),
         validFrom,
         Collections.unmodifiableSortedMap(presentFields),

@@ -38,6 +38,8 @@ class ErasureFilesTest extends RestoreTestBase {
     rep.transact(
         "{'op':'insert','parent':'/accounts/ann','name':'order','fields':{'total':5}}",
         "{'op':'set','node':'/accounts/ann','field':'phone','value':'%s-late'}".formatted(PHONE));
+    String phoneQuery = "{'command':'queryTotals','pattern':'/accounts/*','groupBy':['phone','']}";
+    assertThat(rep.execute(phoneQuery).toString()).contains(PHONE + "-late", SECRET + "-bob");
     // A restart writes the store's tables.
     cluster.stopNode(3);
     assertThat(FileScanner.listFilesWithText(directory, PHONE))
@@ -71,6 +73,7 @@ class ErasureFilesTest extends RestoreTestBase {
     assertThat(FileScanner.listFilesWithText(directory, SECRET)).isEmpty();
     assertThat(FileScanner.listObjectsWithText(clusterDirectory, SECRET)).isEmpty();
     assertThat(FileScanner.listObjectsWithText(clusterDirectory, "public-299")).isNotEmpty();
+    assertThat(rep.execute(phoneQuery).toString()).contains("ann").doesNotContain(SECRET);
     assertThat(office.getField("/accounts/ann/order", "total")).isEqualTo("5");
     assertThat(
             rep.device()
