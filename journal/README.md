@@ -104,6 +104,7 @@ the [manual](../README.md#documentation) describes today's. [bugs/](bugs) has th
 - [The TypeScript store on SQLite](typescript-sqlite.md)
 - [A full disk and a damaged replica on a device](full-and-damaged-stores.md)
 - [Queries on a device](queries.md)
+- [Queries across parents, and live totals](pattern-queries.md)
 - [Weak links, proxies and passing failures](weak-links.md)
 - [Attachments](attachments.md)
 - [The Android artifact](android.md)

@@ -1340,3 +1340,18 @@ test("a phone's account list shows the rep's name and a rejected sign-in", async
 
   expect(await ana.page.innerText("body")).toMatch(/\bana\b[^]*Your sign-in is invalid/);
 });
+
+test("the monthly total follows an order that is only saved on the tablet", async () => {
+  await createAccount("Monthly Diner");
+  await createProduct("Monthly beans", 100);
+  const rep = await openRepAtAccount("ana", "Monthly Diner");
+  await rep.setOnline(false);
+  const readTotal = async () =>
+    (await rep.page.getByText("This month:").innerText())
+      .replaceAll(/[,.]/g, "")
+      .match(/\d+/g)
+      ?.map(Number);
+  const [cents = NaN, count = NaN] = (await readTotal()) ?? [];
+  await rep.placeOrder({ "Monthly beans": 3 });
+  await expect.poll(readTotal).toEqual([cents + 3000, count + 1]);
+});

@@ -34,6 +34,17 @@ const FIELDS = toBinary(
   }),
 );
 
+/** Returns a zstd frame of uncompressed blocks. */
+export function toChunk(content: Uint8Array): Uint8Array {
+  const parts: Uint8Array[] = [Uint8Array.of(0x28, 0xb5, 0x2f, 0xfd, 0, 0x38)];
+  for (let start = 0; start < content.length; start += ZSTD_BLOCK_BYTES) {
+    const block = content.subarray(start, start + ZSTD_BLOCK_BYTES);
+    const header = (block.length << 3) | Number(start + block.length === content.length);
+    parts.push(Uint8Array.of(header, header >> 8, header >> 16), block);
+  }
+  return concatBytes(...parts);
+}
+
 /** Writes the nodes of one partition. As in an import, their IDs differ only in the ordinal. */
 class PartitionWriter {
   readonly #writer = new BinaryWriter();
@@ -50,16 +61,9 @@ class PartitionWriter {
     return id;
   }
 
-  /** Returns the nodes since the last call, as a zstd frame of uncompressed blocks. */
+  /** Returns the nodes since the last call. */
   takeChunk(): Uint8Array {
-    const content = this.#writer.finish();
-    const parts: Uint8Array[] = [Uint8Array.of(0x28, 0xb5, 0x2f, 0xfd, 0, 0x38)];
-    for (let start = 0; start < content.length; start += ZSTD_BLOCK_BYTES) {
-      const block = content.subarray(start, start + ZSTD_BLOCK_BYTES);
-      const header = (block.length << 3) | Number(start + block.length === content.length);
-      parts.push(Uint8Array.of(header, header >> 8, header >> 16), block);
-    }
-    return concatBytes(...parts);
+    return toChunk(this.#writer.finish());
   }
 }
 
@@ -89,7 +93,7 @@ function* generateChunks(territoryCount: number): Generator<Uint8Array> {
   }
 }
 
-async function timeMillis(action: () => unknown): Promise<number> {
+export async function timeMillis(action: () => unknown): Promise<number> {
   const startMillis = performance.now();
   await action();
   return performance.now() - startMillis;

@@ -35,7 +35,7 @@ const vectors = parse(readFileSync(url, "utf8"), null, parseNumber) as {
   nodes: Record<string, Record<string, Value>>;
   nodeQueries: { pattern: string; query: NodeQuery; names: string }[];
   totalsQueries: { pattern: string; query: TotalsQuery; groups: unknown }[];
-  errors: { method: "queryNodes" | "queryTotals"; pattern: Path; query: never; message: string }[];
+  errors: { method: "queryNodes" | "queryTotals"; pattern: Path; query: object; message: string }[];
 };
 
 function formatJson(value: unknown) {
@@ -125,6 +125,8 @@ test("reads only the changed orders, and keeps every live query", async () => {
     tx.rename(bolt, "bolt-north");
     tx.set(top, "phone", "2");
   });
+  checkTotal("3001");
+  await rep.transact((tx) => tx.mergeWithChildren(bolt, acme));
   checkTotal("3001");
   expect(rep.read(createQuery("other0"))).toBe("3001");
   expect(selectValues.mock.calls.length).toBeGreaterThan(2900);

@@ -1,6 +1,6 @@
 import { dequal } from "dequal";
 import { ROOT_ID, type NodeId } from "../model/ids.js";
-import type { Overlay } from "../view/overlay.js";
+import type { Change, Overlay } from "../view/overlay.js";
 import { BASE_INCARNATION, getName, type ViewNode } from "../view/view-node.js";
 import { EncodedNode } from "../wire/encoded-node.js";
 import type { Row, Selection } from "./selection.js";
@@ -22,17 +22,13 @@ export interface Accumulator<Block = unknown> {
 /** A block, or a node whose children are entries. A block without matches has no entry. */
 interface Entry {
   readonly id: NodeId;
-  parent: Entry | undefined;
-  /** Undefined for a block. */
-  readonly branch: Branch | undefined;
-  block: unknown;
-}
-
-interface Branch {
   readonly level: number;
   readonly incarnation: number;
   readonly row: Row;
-  readonly children: Set<Entry>;
+  /** Undefined for a block. */
+  readonly children: Set<Entry> | undefined;
+  parent: Entry | undefined;
+  block: unknown;
 }
 
 /** A scanned subtree, with the matches that the accumulator does not have yet. */
@@ -52,7 +48,9 @@ const MAX_BLOCK_NODE_COUNT = 64;
  */
 export class MatchTree<A extends Accumulator> {
   /** The nodes that changed since the last update, with their former and new parents. */
-  readonly changedIds = new Set([ROOT_ID]);
+  readonly #changedIds = new Set([ROOT_ID]);
+  /** Those of them that can have lost a child. */
+  readonly #changedParents = new Set<NodeId>();
   readonly #entries = new Map<NodeId, Entry>();
 
   constructor(
@@ -60,10 +58,23 @@ export class MatchTree<A extends Accumulator> {
     readonly accumulator: A,
   ) {}
 
+  get changedCount(): number {
+    return this.#changedIds.size;
+  }
+
+  recordChange([id, parent]: Change): void {
+    this.#changedIds.add(id).add(parent);
+    this.#changedParents.add(parent);
+  }
+
   update(overlay: Overlay): void {
-    if (this.changedIds.size > 0) {
-      new Update(overlay, this.selection, this.accumulator, this.#entries).run(this.changedIds);
-      this.changedIds.clear();
+    if (this.#changedIds.size > 0) {
+      const { selection, accumulator } = this;
+      new Update(overlay, selection, accumulator, this.#entries, this.#changedParents).run(
+        this.#changedIds,
+      );
+      this.#changedIds.clear();
+      this.#changedParents.clear();
       this.accumulator.finishUpdate();
     }
   }
@@ -84,6 +95,7 @@ class Update {
     private readonly selection: Selection,
     private readonly accumulator: Accumulator,
     private readonly entries: Map<NodeId, Entry>,
+    private readonly changedParents: ReadonlySet<NodeId>,
   ) {}
 
   run(changedIds: ReadonlySet<NodeId>): void {
@@ -100,7 +112,7 @@ class Update {
       const entry = this.entries.get(id);
       if (entry) {
         this.#detached.set(id, entry);
-        entry.parent?.branch?.children.delete(entry);
+        entry.parent?.children?.delete(entry);
       }
       const node = this.overlay.findLiveNode(id);
       id = node?.position?.parent;
@@ -114,9 +126,10 @@ class Update {
     const row = this.selection.extendRow(parentRow, level, node);
     const entry = this.#detached.get(node.id);
     if (
-      entry?.branch?.level !== level ||
-      entry.branch.incarnation !== getIncarnation(node) ||
-      !dequal(entry.branch.row, row)
+      entry?.level !== level ||
+      (!entry.children && this.#hasChangeBelow(node.id)) ||
+      entry.incarnation !== getIncarnation(node) ||
+      !dequal(entry.row, row)
     ) {
       return this.#scanSubtree(node, level, row);
     }
@@ -126,7 +139,12 @@ class Update {
         this.#addScan(entry, this.#visitNode(child, level + 1, row));
       }
     }
+    // The count makes its parent keep it as an entry.
     return { entry, matches: [], nodeCount: MAX_BLOCK_NODE_COUNT + 1 };
+  }
+
+  #hasChangeBelow(id: NodeId): boolean {
+    return this.changedParents.has(id) || this.#markedChildren.has(id);
   }
 
   #scanSubtree(node: ViewNode | EncodedNode, level: number, row: Row): Scan {
@@ -138,13 +156,17 @@ class Update {
       : [];
     const scans = children.map((child) => this.#visitNode(child, level + 1, row));
     const nodeCount = scans.reduce((sum, scan) => sum + scan.nodeCount, 1);
-    const branch =
-      nodeCount > MAX_BLOCK_NODE_COUNT
-        ? { level, incarnation: getIncarnation(node), row, children: new Set<Entry>() }
-        : undefined;
-    const entry: Entry = { id, parent: undefined, branch, block: undefined };
+    const entry: Entry = {
+      id,
+      level,
+      incarnation: getIncarnation(node),
+      row,
+      children: nodeCount > MAX_BLOCK_NODE_COUNT ? new Set() : undefined,
+      parent: undefined,
+      block: undefined,
+    };
     for (const scan of scans) {
-      if (branch) {
+      if (entry.children) {
         this.#addScan(entry, scan);
       } else {
         matches.push(...scan.matches);
@@ -157,10 +179,10 @@ class Update {
     if (matches.length > 0) {
       entry.block = this.accumulator.addMatches(matches);
     }
-    if (entry.block !== undefined || entry.branch) {
+    if (entry.block !== undefined || entry.children) {
       this.entries.set(entry.id, entry);
       entry.parent = parent;
-      parent?.branch?.children.add(entry);
+      parent?.children?.add(entry);
     }
   }
 
@@ -172,7 +194,7 @@ class Update {
     if (entry.block !== undefined) {
       this.accumulator.removeBlock(entry.block);
     }
-    entry.branch?.children.forEach((child) => this.#removeSubtree(child));
+    entry.children?.forEach((child) => this.#removeSubtree(child));
   }
 }
 

@@ -1,6 +1,5 @@
-import type { NodeId } from "../model/ids.js";
 import type { ChangedIds } from "../store/replica.js";
-import type { Overlay } from "../view/overlay.js";
+import type { Change, Overlay } from "../view/overlay.js";
 import { listIndexFields, type ChildQuery } from "./child-query.js";
 import { parseConditions, type FieldCondition, type ParsedCondition } from "./field-condition.js";
 import { MatchIndex } from "./match-index.js";
@@ -36,20 +35,17 @@ const NODE_QUERY_KEYS = "where search searchFields orderBy descending min max li
 export class QueryCache {
   /** The least recently used comes first. */
   readonly #trees = new Map<string, MatchTree<Accumulator>>();
-  #changeLog: readonly NodeId[] = [];
+  #changeLog: readonly Change[] = [];
   #changeLogOffset = 0;
 
   /** @param isWatched whether a live query uses the state with that key */
   constructor(private readonly isWatched: (key: string) => boolean) {}
 
   markChanged(ids: ChangedIds): void {
-    for (const [key, { changedIds }] of this.#trees) {
-      for (const id of ids === "all" ? [] : ids) {
-        changedIds.add(id);
-      }
-      if (ids === "all" || changedIds.size > MAX_CHANGED_ID_COUNT) {
-        this.#trees.delete(key);
-      }
+    if (ids === "all") {
+      this.#trees.clear();
+    } else if (this.#trees.size > 0) {
+      this.#recordChanges(Array.from(ids, (id) => [id, id]));
     }
   }
 
@@ -101,13 +97,22 @@ export class QueryCache {
     return tree.accumulator as A;
   }
 
-  #followChangeLog(log: readonly NodeId[]): void {
+  #recordChanges(changes: readonly Change[]): void {
+    for (const [key, tree] of this.#trees) {
+      changes.forEach((change) => tree.recordChange(change));
+      if (tree.changedCount > MAX_CHANGED_ID_COUNT) {
+        this.#trees.delete(key);
+      }
+    }
+  }
+
+  #followChangeLog(log: readonly Change[]): void {
     if (log !== this.#changeLog) {
-      this.markChanged(this.#changeLog);
+      this.#recordChanges(this.#changeLog);
       this.#changeLog = log;
       this.#changeLogOffset = 0;
     }
-    this.markChanged(log.slice(this.#changeLogOffset));
+    this.#recordChanges(log.slice(this.#changeLogOffset));
     this.#changeLogOffset = log.length;
   }
 }

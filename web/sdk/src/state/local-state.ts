@@ -213,13 +213,12 @@ export class LocalState {
 
   /** Discards the view after a change of the verdicts, or of the replica's `changedIds`. */
   publishRebuild(cause: ChangeCause, changedIds: ChangedIds, verdicts: readonly Verdict[] = []) {
-    const formerIds = this.#view?.overlay.changeLog ?? [];
+    const formerLog = this.#view?.overlay.changeLog ?? [];
     this.#queries.markChanged(changedIds);
     this.#view = undefined;
     if (!this.liveQueries.isEmpty) {
-      this.liveQueries.update(
-        uniteChangedIds([changedIds, formerIds, this.getView().overlay.changeLog]),
-      );
+      const localIds = [formerLog, this.getView().overlay.changeLog].flat(2);
+      this.liveQueries.update(uniteChangedIds([changedIds, localIds]));
     }
     verdicts.forEach((verdict) => this.verdictListeners.publish(verdict));
     this.changeListeners.publish(cause);

@@ -16,6 +16,9 @@ interface Holder {
   readonly hidden: Holder | undefined;
 }
 
+/** A change to a node, with its former or new parent. The root is its own parent. */
+export type Change = readonly [id: NodeId, parent: NodeId];
+
 /**
  * The nodes that local transactions changed, on top of the replica, with an undo log. A change
  * costs constant time: ending a node marks that node alone, and a read checks the ancestors.
@@ -30,16 +33,13 @@ export class Overlay {
   readonly #holdersByPosition = new Map<string, Holder>();
   readonly #childrenByParent = new Map<NodeId, Set<NodeId>>();
   readonly #positionedIds = new Set<NodeId>();
-  readonly #changeLog: NodeId[] = [];
+  readonly #changeLog: Change[] = [];
   #keptChangeCount = 0;
 
   constructor(private readonly replicaNodes: ReplicaNodes) {}
 
-  /**
-   * The append-only list of the nodes that local transactions and their rollbacks have changed, with
-   * their former and new parents.
-   */
-  get changeLog(): readonly NodeId[] {
+  /** The append-only log of local transactions and their rollbacks. */
+  get changeLog(): readonly Change[] {
     return this.#changeLog;
   }
 
@@ -175,7 +175,7 @@ export class Overlay {
     }
     node.position = position;
     this.#undoLog.push(() => (node.position = previous));
-    this.#logChange(parent);
+    this.#logChange([node.id, parent]);
     const siblings = this.#childrenByParent.get(parent) ?? new Set();
     if (!siblings.has(node.id)) {
       this.#childrenByParent.set(parent, siblings.add(node.id));
@@ -229,7 +229,7 @@ export class Overlay {
 
   /** Makes the changes so far permanent, and returns the nodes and parents that they touched. */
   keepChanges(): NodeId[] {
-    const touchedIds = this.#changeLog.slice(this.#keptChangeCount);
+    const touchedIds = this.#changeLog.slice(this.#keptChangeCount).flat();
     this.#keptChangeCount = this.#changeLog.length;
     this.#undoLog.length = 0;
     return touchedIds;
@@ -257,14 +257,13 @@ export class Overlay {
     if (!this.#changedNodes.has(node.id)) {
       this.#putEntry(this.#changedNodes, node.id, node);
     }
-    this.#logChange(node.id);
-    this.#logChange(changed.position?.parent ?? node.id);
+    this.#logChange([node.id, changed.position?.parent ?? node.id]);
     return changed;
   }
 
-  #logChange(id: NodeId): void {
-    this.#changeLog.push(id);
-    this.#undoLog.push(() => this.#changeLog.push(id));
+  #logChange(change: Change): void {
+    this.#changeLog.push(change);
+    this.#undoLog.push(() => this.#changeLog.push(change));
   }
 
   #putEntry<K, V>(map: Map<K, V>, key: K, value: V): void {

@@ -5,6 +5,7 @@ import {
   NodeUpdateSchema,
   ValueSchema,
 } from "../generated/nomadtree/v1/tree_pb.js";
+import { Decimal } from "../model/decimal.js";
 import type { Value } from "../model/values.js";
 import { NODE_NAME } from "../query/child-query.js";
 import { Scanner, toTag } from "./scanner.js";
@@ -14,6 +15,7 @@ const NODE_FIELD_TAG = toTag(NodeSchema.field.fields);
 const UPDATE_FIELD_TAG = toTag(NodeUpdateSchema.field.fields);
 const NAME_TAG = toTag(FieldSchema.field.name);
 const VALUE_TAG = toTag(FieldSchema.field.value);
+const DECIMAL_TAG = toTag(ValueSchema.field.decimal);
 const TEXT_TAG = toTag(ValueSchema.field.text);
 
 /** Decodes a few fields of serialized nodes, many times faster than all their fields. */
@@ -88,7 +90,11 @@ function hasBytes(chunk: Uint8Array, start: number, end: number, expected?: Uint
 
 function readValue(scanner: Scanner, start: number, end: number): Value {
   scanner.pos = start;
-  return start < end && scanner.uint32() === TEXT_TAG
+  const tag = start < end ? scanner.uint32() : undefined;
+  if (tag === DECIMAL_TAG) {
+    return Decimal.from(scanner.readText());
+  }
+  return tag === TEXT_TAG
     ? scanner.readText()
     : decodeValue(fromBinary(ValueSchema, scanner.chunk.subarray(start, end)));
 }

@@ -26,7 +26,9 @@ import java.util.Random;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** How many stored nodes a query over a pattern reads, with 4 accounts of 100 orders of 10 lines. */
+/**
+ * How many stored nodes a query over a pattern reads, with 4 accounts of 100 orders of 10 lines.
+ */
 final class IncrementalQueryTest extends DeviceTestBase {
   private static final String LINES = "/*/*/*/*";
   private static final int MAX_READ_COUNT = 100;
@@ -74,6 +76,13 @@ final class IncrementalQueryTest extends DeviceTestBase {
   }
 
   @Test
+  void doesNotReadTheLinesOfTheOrdersThatAMergeMoves() {
+    device.transact(tx -> tx.mergeWithChildren(getAccount(0), getAccount(1)));
+    assertThat(total).isEqualTo(4000);
+    assertThat(readCount).isLessThan(1000);
+  }
+
+  @Test
   void followsAStagedDownload() {
     server.addReply(createChunk(createLine(0, 2)), createResumeToken("1"));
     syncWith(createChunk(createLine(3999, 3)), createEnd(BASE + 2));
@@ -111,7 +120,8 @@ final class IncrementalQueryTest extends DeviceTestBase {
       }
       syncWith(createChunk(lines), createEnd(device.getWatermark() + 1));
       ChildQuery query = ChildQuery.orderBy("quantity").descending().limit(5000);
-      List<TreeNode> nodes = device.read(reader -> reader.queryNodes(LINES, List.of(), query)).nodes();
+      List<TreeNode> nodes =
+          device.read(reader -> reader.queryNodes(LINES, List.of(), query)).nodes();
       assertThat(nodes).hasSize(4000).doesNotHaveDuplicates();
       assertThat(nodes.stream().map(node -> -node.getDecimal("quantity").intValue())).isSorted();
     }

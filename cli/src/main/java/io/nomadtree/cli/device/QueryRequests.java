@@ -69,7 +69,9 @@ final class QueryRequests {
       ArrayNode key = json.putArray("key");
       group.key().forEach(value -> key.add(ValueJson.formatValue(value)));
       ObjectNode sums = json.put("count", group.count()).putObject("sums");
-      group.sums().forEach((name, sum) -> sums.set(name, ValueJson.formatValue(Values.ofDecimal(sum))));
+      group
+          .sums()
+          .forEach((name, sum) -> sums.set(name, ValueJson.formatValue(Values.ofDecimal(sum))));
       json.put("invalidCount", group.invalidCount());
     }
     return reply;
@@ -98,7 +100,8 @@ final class QueryRequests {
         Arguments entry = new Arguments(json, description);
         entry.allowKeys("field", "prefixLength");
         query =
-            query.groupBy(entry.getText("field"), entry.getCount("prefixLength", Integer.MAX_VALUE));
+            query.groupBy(
+                entry.getText("field"), entry.getCount("prefixLength", Integer.MAX_VALUE));
       } else {
         query = query.groupBy(Arguments.toText(json, description));
       }
@@ -111,7 +114,8 @@ final class QueryRequests {
   }
 
   private static String[] parseSearchFields(Arguments request) {
-    return toTexts(request.getOptionalList("searchFields").stream(), "an entry of \"searchFields\"");
+    return toTexts(
+        request.getOptionalList("searchFields").stream(), "an entry of \"searchFields\"");
   }
 
   private static List<FieldCondition> parseConditions(Arguments request) {

@@ -32,7 +32,8 @@ public final class ChildIndex {
         NodeId id, String name, Function<String, Value> getValue, List<String> fields) {
       List<Value> values = new ArrayList<>(fields.size());
       for (String field : fields) {
-        values.add(field.equals(ChildQuery.NODE_NAME) ? Values.ofText(name) : getValue.apply(field));
+        values.add(
+            field.equals(ChildQuery.NODE_NAME) ? Values.ofText(name) : getValue.apply(field));
       }
       return of(id, values);
     }

@@ -49,7 +49,10 @@ final class MatchTree<A extends Accumulator> {
   final A accumulator;
 
   /** The nodes that changed since the last update, with their former and new parents. */
-  final Set<NodeId> changedIds = new HashSet<>(Set.of(NodeId.ROOT));
+  private final Set<NodeId> changedIds = new HashSet<>(Set.of(NodeId.ROOT));
+
+  /** Those of them that can have lost a child. */
+  private final Set<NodeId> changedParents = new HashSet<>();
 
   private final Selection selection;
   private final Map<NodeId, Entry> entries = new HashMap<>();
@@ -59,10 +62,21 @@ final class MatchTree<A extends Accumulator> {
     this.accumulator = accumulator;
   }
 
+  void recordChange(QuerySource.Change change) {
+    changedIds.add(change.id());
+    changedIds.add(change.parent());
+    changedParents.add(change.parent());
+  }
+
+  int getChangedCount() {
+    return changedIds.size();
+  }
+
   <N extends QuerySource.Node> void update(QuerySource<N> source) {
     if (!changedIds.isEmpty()) {
       new Update<>(source).run();
       changedIds.clear();
+      changedParents.clear();
       accumulator.finishUpdate();
     }
   }
@@ -111,7 +125,7 @@ final class MatchTree<A extends Accumulator> {
       Value[] row = selection.extendRow(parentRow, level, node);
       Entry entry = detached.get(node.getId());
       if (entry == null
-          || entry.children == null
+          || (entry.children == null && hasChangeBelow(entry.id))
           || entry.level != level
           || entry.incarnation != node.getIncarnation()
           || !Arrays.equals(entry.row, row)) {
@@ -123,7 +137,12 @@ final class MatchTree<A extends Accumulator> {
           addScan(entry, visitNode(child, level + 1, row));
         }
       }
+      // The count makes its parent keep it as an entry.
       return new Scan(entry, List.of(), MAX_BLOCK_NODE_COUNT + 1);
+    }
+
+    private boolean hasChangeBelow(NodeId id) {
+      return changedParents.contains(id) || markedChildren.containsKey(id);
     }
 
     private Scan scanSubtree(N node, int level, Value[] row) {

@@ -1,5 +1,6 @@
 package io.nomadtree.client.query;
 
+import io.nomadtree.client.query.QuerySource.Change;
 import io.nomadtree.client.view.TreeNode;
 import io.nomadtree.core.NodeId;
 import java.util.ArrayList;
@@ -12,6 +13,7 @@ import java.util.Set;
 import java.util.concurrent.CopyOnWriteArraySet;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,7 +53,7 @@ public final class QueryCache {
 
   private final Set<Lease> leases = new CopyOnWriteArraySet<>();
   private @Nullable Lease currentLease;
-  private List<NodeId> changeLog = List.of();
+  private List<Change> changeLog = List.of();
   private int changeLogOffset;
 
   public Lease createLease() {
@@ -70,8 +72,7 @@ public final class QueryCache {
 
   /** Takes the nodes that have changed, with their former and new parents. */
   public void markChanged(Collection<NodeId> ids) {
-    trees.values().forEach(tree -> tree.changedIds.addAll(ids));
-    trees.values().removeIf(tree -> tree.changedIds.size() > MAX_CHANGED_ID_COUNT);
+    recordChanges(ids.stream().map(id -> new Change(id, id)));
   }
 
   public ChildPage queryNodes(
@@ -118,14 +119,21 @@ public final class QueryCache {
   }
 
   @SuppressWarnings("ReferenceEquality") // Each view has its own log.
-  private void followChangeLog(List<NodeId> log) {
+  private void followChangeLog(List<Change> log) {
     if (log != changeLog) {
-      markChanged(changeLog);
+      recordChanges(changeLog.stream());
       changeLog = log;
       changeLogOffset = 0;
     }
-    markChanged(log.subList(changeLogOffset, log.size()));
+    recordChanges(log.subList(changeLogOffset, log.size()).stream());
     changeLogOffset = log.size();
+  }
+
+  private void recordChanges(Stream<Change> changes) {
+    if (!trees.isEmpty()) {
+      changes.forEach(change -> trees.values().forEach(tree -> tree.recordChange(change)));
+      trees.values().removeIf(tree -> tree.getChangedCount() > MAX_CHANGED_ID_COUNT);
+    }
   }
 
   private void evictQueries() {

@@ -22,6 +22,9 @@ public interface QuerySource<N extends QuerySource.Node> {
     Value getValue(String field);
   }
 
+  /** A change to a node, with its former or new parent. The root is its own parent. */
+  record Change(NodeId id, NodeId parent) {}
+
   @Nullable N findLiveNode(NodeId id);
 
   List<N> getChildren(N parent);
@@ -29,9 +32,6 @@ public interface QuerySource<N extends QuerySource.Node> {
   /** Returns the children called {@code name}. Pending work can give several the same name. */
   List<N> listNamedChildren(N parent, String name);
 
-  /**
-   * Returns the view's own append-only list of the nodes that local transactions and their
-   * rollbacks have changed, with their former and new parents.
-   */
-  List<NodeId> getChangeLog();
+  /** Returns the view's own append-only log of local transactions and their rollbacks. */
+  List<Change> getChangeLog();
 }

@@ -47,7 +47,8 @@ public final class LocalView implements TreeReader {
   private final Effects effects;
   private final QueryCache queries;
 
-  public LocalView(Replica replica, Scope scope, long watermark, CompiledRules rules, QueryCache queries) {
+  public LocalView(
+      Replica replica, Scope scope, long watermark, CompiledRules rules, QueryCache queries) {
     this.queries = queries;
     this.watermark = watermark;
     this.rules = rules;

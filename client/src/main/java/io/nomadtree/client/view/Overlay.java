@@ -44,7 +44,7 @@ final class Overlay implements QuerySource<ViewNode> {
   private final Map<NodeId, ViewNode> changedNodes = new HashMap<>();
   private final Set<NodeId> positionedNodes = new HashSet<>();
   private final List<Runnable> undoLog = new ArrayList<>();
-  private final List<NodeId> changeLog = new ArrayList<>();
+  private final List<Change> changeLog = new ArrayList<>();
 
   // Both indexes keep former positions too, so each hit is compared with the node's position.
   private final Map<Position, Holder> holdersByPosition = new HashMap<>();
@@ -135,7 +135,7 @@ final class Overlay implements QuerySource<ViewNode> {
   }
 
   @Override
-  public List<NodeId> getChangeLog() {
+  public List<Change> getChangeLog() {
     return changeLog;
   }
 
@@ -161,8 +161,7 @@ final class Overlay implements QuerySource<ViewNode> {
     List<ChildIndex.Entry> local = new ArrayList<>();
     for (ViewNode node : changedNodes.values()) {
       if (isAt(node, new Position(parent.id, parent.incarnation, node.getName()))) {
-        local.add(
-ChildIndex.Entry.of(node.id, node.getName(), node::getValue, fields));
+        local.add(ChildIndex.Entry.of(node.id, node.getName(), node::getValue, fields));
       }
     }
     ChildIndex stored =
@@ -200,7 +199,7 @@ ChildIndex.Entry.of(node.id, node.getName(), node::getValue, fields));
     }
     node.position = position;
     undoLog.add(() -> node.position = previous);
-    logChange(parent);
+    logChange(node.id, parent);
     Set<NodeId> siblings = childrenByParent.computeIfAbsent(parent, key -> new HashSet<>());
     if (siblings.add(node.id)) {
       undoLog.add(() -> siblings.remove(node.id));
@@ -280,16 +279,14 @@ ChildIndex.Entry.of(node.id, node.getName(), node::getValue, fields));
       changed = node;
       putEntry(changedNodes, node.id, node);
     }
-    logChange(changed.id);
-    if (changed.position != null) {
-      logChange(changed.position.parent());
-    }
+    logChange(changed.id, changed.position == null ? changed.id : changed.position.parent());
     return changed;
   }
 
-  private void logChange(NodeId id) {
-    changeLog.add(id);
-    undoLog.add(() -> changeLog.add(id));
+  private void logChange(NodeId id, NodeId parent) {
+    Change change = new Change(id, parent);
+    changeLog.add(change);
+    undoLog.add(() -> changeLog.add(change));
   }
 
   private <K, V> void putEntry(Map<K, V> map, K key, V value) {

@@ -89,7 +89,8 @@ final class PatternQueryTest extends ClusterTestBase {
         .transact(
             tx -> {
               tx.set(tx.resolve("/" + testName + "/west/acme"), "item", NodeReference.live(stock));
-              tx.set(tx.resolve("/" + testName + "/west/bolt"), "item", NodeReference.pinned(stock));
+              tx.set(
+                  tx.resolve("/" + testName + "/west/bolt"), "item", NodeReference.pinned(stock));
             });
     JsonNode group =
         rep.execute(
@@ -112,7 +113,8 @@ final class PatternQueryTest extends ClusterTestBase {
     for (int step = 0; step < STEP_COUNT; step++) {
       switch (random.nextInt(10)) {
         case 0, 1, 2, 3 -> tablet.transact(this::changeNodes);
-        case 4 -> assertThatThrownBy(() -> tablet.transact(this::changeAndAbort)).hasMessage("abort");
+        case 4 ->
+            assertThatThrownBy(() -> tablet.transact(this::changeAndAbort)).hasMessage("abort");
         case 5 -> assertThat(tablet.upload(TIMEOUT).isComplete()).isTrue();
         case 6 -> sync(tablet);
         case 7 -> {
@@ -171,7 +173,9 @@ final class PatternQueryTest extends ClusterTestBase {
         .map(
             group ->
                 formatGroup(
-                    group.key().stream().map(key -> key.getText() + " ").collect(Collectors.joining()),
+                    group.key().stream()
+                        .map(key -> key.getText() + " ")
+                        .collect(Collectors.joining()),
                     group.count(),
                     group.sums().get("revenue")))
         .toList();
@@ -192,7 +196,9 @@ final class PatternQueryTest extends ClusterTestBase {
         TreeNode account = lineage.get(2);
         TreeNode order = lineage.get(4);
         String month = getText(order, "date").replaceAll("-..$", "");
-        byMonth.computeIfAbsent(month + " " + account.name() + " ", _ -> new ArrayList<>()).add(node);
+        byMonth
+            .computeIfAbsent(month + " " + account.name() + " ", _ -> new ArrayList<>())
+            .add(node);
         if (getText(order, "status").equals("open") && getText(account, "date").contains("1")) {
           openLines.add(node);
         }
@@ -322,7 +328,9 @@ final class PatternQueryTest extends ClusterTestBase {
           page.get("nodes").forEach(node -> names.add(node.get("name").asText()));
           request.set("after", page.get("next"));
         } while (request.hasNonNull("after"));
-        assertThat(String.join(" ", names)).as("%s", vector).isEqualTo(vector.get("names").asText());
+        assertThat(String.join(" ", names))
+            .as("%s", vector)
+            .isEqualTo(vector.get("names").asText());
       }
     }
     assertThat(vectors.get("totalsQueries")).isNotEmpty();
