@@ -12,7 +12,7 @@ type Step = JsonObject & { device: Role; reply?: JsonObject };
 const DIRECTORY = new URL("../../../../conformance/", import.meta.url);
 const SETUP_FILE = "setup.json";
 /** These have no steps, and tests of their own. */
-const OTHER_FILES = ["hashes.json", "queries.json", "rules.json"];
+const OTHER_FILES = ["hashes.json", "pattern-queries.json", "queries.json", "rules.json"];
 
 function readFile(name: string): unknown {
   return parse(readFileSync(new URL(name, DIRECTORY), "utf8"));
