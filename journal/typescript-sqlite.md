@@ -68,10 +68,11 @@ Chromium first seemed to miss both goals, with 363 to 400 MB and an open in 2.5 
 | Compiling SQLite and opening the databases make the open slow | All of that, with the handles of 570 segments, took 0.8 s of 6.2 s |
 | The rest of the open | Each run leaves 100 orders, and the first read applies them to the view. 400 orders in 100 accounts made 574 requests, which took 3.5 s |
 
+On a new store and 12 cores of their own, three runs then took 139 to 153 MB, and opened in 1.04 s with no pending order and 2.2 s with 100 or 200.
 So the open grows with the accounts that have pending orders, at about six requests each. A read without that cost needs the device in a worker, on OPFS.
 
 A quota of 5.8 MB failed once in four runs of its test. The output that names the step was lost; by arithmetic, the key and two versions of the pages left a download almost no
-space beside the reserve. The key now counts against the reserve.
+space beside the reserve. The key now counts against the reserve, and the test has since passed ten runs of ten.
 
 ## A model's review
 
