@@ -35,6 +35,7 @@ public final class MemoryObjectStore {
   private final NavigableMap<String, ByteString> objects = new TreeMap<>();
   private final NavigableMap<String, ByteString> deletedObjects = new TreeMap<>();
   private final List<PutCounter> putCounters = new ArrayList<>();
+  private final List<ByteString> unfinishedWrites = new ArrayList<>();
   private boolean isDown;
   private int failurePercent;
   private int maxDelayMillis = 5;
@@ -61,6 +62,11 @@ public final class MemoryObjectStore {
   /** Returns what clients have deleted, by name. */
   public NavigableMap<String, ByteString> getDeletedObjects() {
     return deletedObjects;
+  }
+
+  /** Returns the content that killed writers have left, to which a test can add. */
+  public List<ByteString> getUnfinishedWrites() {
+    return unfinishedWrites;
   }
 
   /** Tracks the highest number of concurrent puts whose name and content meet {@code filter}. */
@@ -134,6 +140,12 @@ public final class MemoryObjectStore {
                       ? deletedObjects.putIfAbsent(name, objects.remove(name))
                       : null)
           .thenAccept(_ -> {});
+    }
+
+    @Override
+    public CompletableFuture<Void> deleteUnfinishedWrites() {
+      unfinishedWrites.clear();
+      return CompletableFuture.completedFuture(null);
     }
 
     private <T> CompletableFuture<T> sendPut(String name, ByteString content, Supplier<T> action) {

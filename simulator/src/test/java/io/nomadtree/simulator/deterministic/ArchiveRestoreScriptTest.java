@@ -72,6 +72,17 @@ final class ArchiveRestoreScriptTest extends ArchiveRestoreTestBase {
   }
 
   @Test
+  void deletesTheUnfinishedWritesOfKilledNodesAfterABase() {
+    store.getUnfinishedWrites().add(ByteString.copyFromUtf8("page"));
+    configureBases(Duration.ofSeconds(30), ArchiveSettings.DEFAULT_RETENTION);
+
+    awaitBaseThrough(commit(rep).getTimestamp());
+    simulation.runFor(5000);
+
+    assertThat(store.getUnfinishedWrites()).isEmpty();
+  }
+
+  @Test
   void relaysThePagesThatTheNodesLoseAfterTheirCheck() {
     configureBases(Duration.ofSeconds(30), ArchiveSettings.DEFAULT_RETENTION);
     awaitBaseThrough(commit(rep).getTimestamp());
