@@ -122,7 +122,10 @@ final class RepGroup implements AutoCloseable {
     Parallel.forEach(
         stormProfiles.stream()
             .filter(
-                profile -> reps.get(profile.index()) instanceof Rep rep && rep.hasDeferredReply())
+                profile -> {
+                  Rep rep = reps.get(profile.index());
+                  return rep != null && rep.hasDeferredReply();
+                })
             .toList(),
         Runtime.getRuntime().availableProcessors(),
         profile -> finishStorm(profile, coordinator));

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.errorprone.annotations.FormatMethod;
+import com.google.errorprone.annotations.FormatString;
 import io.nomadtree.server.retention.RetentionPolicy;
 import io.nomadtree.server.rpc.Futures;
 import io.nomadtree.server.simulation.FaultInjector;
@@ -197,7 +198,8 @@ final class OfficeScenario {
    * Yields the first reply to any copy of the request, or its first error that is not transient.
    */
   @FormatMethod
-  private CompletableFuture<JsonNode> send(String route, String template, Object... arguments) {
+  private CompletableFuture<JsonNode> send(
+      String route, @FormatString String template, Object... arguments) {
     CompletableFuture<JsonNode> result = new CompletableFuture<>();
     sendCopy(route, template.formatted(arguments).replace('\'', '"'), result);
     return result;
