@@ -1,5 +1,6 @@
 package io.nomadtree.server.retention;
 
+import java.util.OptionalLong;
 import io.nomadtree.server.rpc.Futures;
 import io.nomadtree.server.shard.Leadership;
 import io.nomadtree.server.tree.TreeStore;
@@ -11,6 +12,14 @@ import java.util.concurrent.CompletableFuture;
  */
 public final class HeadPreloader {
   private static final int PARTITIONS_PER_STEP = 128;
+
+  /** A longer step has waited for the disk, on one of the few threads that downloads need. */
+  private static final long MAX_QUICK_STEP_MILLIS = 10;
+
+  /** After such a step it pauses for this multiple of its time. */
+  private static final int PAUSE_FACTOR = 7;
+
+  private record Step(OptionalLong nextKey, long millis) {}
 
   private final Leadership leadership;
 
@@ -27,11 +36,22 @@ public final class HeadPreloader {
     long lastKey = leadership.getRange().lastKey();
     Futures.onComplete(
         CompletableFuture.supplyAsync(
-            () -> tree.preloadHeads(placementKey, lastKey, PARTITIONS_PER_STEP),
+            () -> runStep(tree, placementKey, lastKey),
             leadership.getEnvironment().getBulkPool()),
         leadership.getExecutor(),
-        nextKey -> nextKey.ifPresent(this::continueFrom),
+        this::finishStep,
         // A request that needs the partition meets the same failure, and reports it.
         _ -> {});
+  }
+
+  private Step runStep(TreeStore tree, long firstKey, long lastKey) {
+    long startMillis = leadership.getEnvironment().getMonotonicMillis();
+    OptionalLong nextKey = tree.preloadHeads(firstKey, lastKey, PARTITIONS_PER_STEP);
+    return new Step(nextKey, leadership.getEnvironment().getMonotonicMillis() - startMillis);
+  }
+
+  private void finishStep(Step step) {
+    long pauseMillis = step.millis > MAX_QUICK_STEP_MILLIS ? PAUSE_FACTOR * step.millis : 0;
+    step.nextKey.ifPresent(key -> leadership.schedule(() -> continueFrom(key), pauseMillis));
   }
 }
