@@ -28,10 +28,10 @@ final class IndexDeriver {
   /**
    * Returns {@code tail} with the entries of {@code records}, which it may already have.
    *
-   * @param segments opens the earlier parts of the index that can have a fingerprint
+   * @param segments opens the earlier parts of the index that can have a fingerprint, newest first
    */
   static SortedEntries extendTail(
-      SortedEntries tail, List<EncodedWrite> records, IntFunction<List<RangeCursor>> segments) {
+      SortedEntries tail, List<EncodedWrite> records, IntFunction<Iterable<RangeCursor>> segments) {
     return tail.addAll(
         deriveEntries(
             records,
@@ -40,28 +40,36 @@ final class IndexDeriver {
               if (!write.needsPreviousValue()) {
                 return tail.openCursor();
               }
-              List<RangeCursor> parts =
-                  segments.apply(Fingerprints.ofModifiedBlock(write.getCell().node()));
-              parts.addFirst(tail.openCursor());
-              return IndexCursor.merge(parts);
+              return IndexCursor.merge(List.of(tail.openCursor(), openLastVersions(write, segments)));
             }));
   }
 
   /** As {@link #extendTail}, for a new segment. Blocks and large values point to their records. */
   static SortedEntries deriveSegment(
-      List<EncodedWrite> records, IntFunction<List<RangeCursor>> segments) {
+      List<EncodedWrite> records, IntFunction<Iterable<RangeCursor>> segments) {
     return SortedEntries.EMPTY.addAll(
         deriveEntries(
                 records,
                 EncodedBlockWrite::encodePointer,
                 write ->
-                    IndexCursor.merge(
-                        write.needsPreviousValue()
-                            ? segments.apply(Fingerprints.ofModifiedBlock(write.getCell().node()))
-                            : List.of()))
+                    write.needsPreviousValue() ? openLastVersions(write, segments) : SortedEntries.EMPTY.openCursor())
             .stream()
             .map(VersionPointers::shortenEntry)
             .toList());
+  }
+
+  /** Opens the newest segment that has the field of {@code write}. A busy field is in all of them. */
+  private static RangeCursor openLastVersions(
+      EncodedFieldWrite write, IntFunction<Iterable<RangeCursor>> segments) {
+    byte[] prefix = TreeKeys.createVersionsPrefix(write.getCell());
+    for (RangeCursor segment :
+        segments.apply(Fingerprints.ofModifiedBlock(write.getCell().node()))) {
+      segment.seek(prefix);
+      if (segment.isWithin(prefix)) {
+        return segment;
+      }
+    }
+    return SortedEntries.EMPTY.openCursor();
   }
 
   /**

@@ -183,7 +183,7 @@ final class IndexUpdater {
     foldedEntries =
         IndexDeriver.deriveSegment(
             records,
-            fingerprint -> cache.segments.openCursors(placementKey, segments, fingerprint));
+            fingerprint -> cache.segments.iterateCursors(placementKey, segments, fingerprint));
     head.setIndexedThrough(through);
     update.setChangesIndex(true);
     // A head without a summary has not seen these records.

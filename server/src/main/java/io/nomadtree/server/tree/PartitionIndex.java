@@ -146,7 +146,7 @@ final class PartitionIndex {
         IndexDeriver.extendTail(
             entries,
             records != null ? records : readTail(reserver),
-            fingerprint -> cache.segments.openCursors(placementKey, head.segments, fingerprint)),
+            fingerprint -> cache.segments.iterateCursors(placementKey, head.segments, fingerprint)),
         listing.totalCount);
   }
 

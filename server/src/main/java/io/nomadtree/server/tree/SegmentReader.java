@@ -64,6 +64,16 @@ final class SegmentReader {
     return cursors;
   }
 
+  /** As {@link #openCursors}, but it consults a segment's filter only when the next one is needed. */
+  Iterable<RangeCursor> iterateCursors(
+      long placementKey, List<StoredSegment> segments, int fingerprint) {
+    return () ->
+        segments.reversed().stream()
+            .filter(segment -> mayContain(placementKey, segment, fingerprint))
+            .map(segment -> openCursor(placementKey, segment, false))
+            .iterator();
+  }
+
   static List<StoredSegment> listFormerEdges(List<StoredSegment> segments) {
     List<StoredSegment> formerEdges = new ArrayList<>(0);
     for (StoredSegment segment : segments) {

@@ -199,6 +199,22 @@ class TreeStoreTest {
   }
 
   @Test
+  void foldOfABusyCounterReadsOnlyItsNewestSegment() {
+    TreeFixture smallTree = new TreeFixture(store, 32 << 10);
+    long[] lookupCounts = new long[4];
+ for (long timestamp = 1; timestamp <= 4000; timestamp++) {
+      smallTree.apply(createAddition(timestamp, 1));
+      if (timestamp % 20 == 0) {
+        long initialCount = store.getLookupCount();
+        smallTree.compactAll(0);
+        lookupCounts[(int) (timestamp - 1) / 1000] += store.getLookupCount() - initialCount;
+      }
+    }
+    
+assertThat(lookupCounts[3]).isLessThan(lookupCounts[1] * 5 / 4);
+  }
+
+  @Test
   void storingAHeadFoldsATailOfManyKibibytes() {
     LongStream.rangeClosed(1, 200).forEach(this::applyOrder);
     assertThat(tree.listKeys(KeySpace.SEGMENTS)).isEmpty();
