@@ -69,6 +69,8 @@ the [manual](../README.md#documentation) describes today's. [bugs/](bugs) has th
 - [The CPU of storage: tiers, an ID filter and packed nodes](storage-cpu.md)
 - [Partitions as logs](partition-logs.md)
 - [Records, heads and segments](heads-and-segments.md)
+- [Stored bytes](stored-bytes.md)
+- [Keeping the rate level, and cold reads](level-rate.md)
 - [Indexes on the server](server-indexes.md)
 
 ## Downloads and the back office

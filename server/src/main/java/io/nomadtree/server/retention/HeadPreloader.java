@@ -1,9 +1,9 @@
 package io.nomadtree.server.retention;
 
-import java.util.OptionalLong;
 import io.nomadtree.server.rpc.Futures;
 import io.nomadtree.server.shard.Leadership;
 import io.nomadtree.server.tree.TreeStore;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -36,8 +36,7 @@ public final class HeadPreloader {
     long lastKey = leadership.getRange().lastKey();
     Futures.onComplete(
         CompletableFuture.supplyAsync(
-            () -> runStep(tree, placementKey, lastKey),
-            leadership.getEnvironment().getBulkPool()),
+            () -> runStep(tree, placementKey, lastKey), leadership.getEnvironment().getBulkPool()),
         leadership.getExecutor(),
         this::finishStep,
         // A request that needs the partition meets the same failure, and reports it.

@@ -40,7 +40,8 @@ final class IndexDeriver {
               if (!write.needsPreviousValue()) {
                 return tail.openCursor();
               }
-              return IndexCursor.merge(List.of(tail.openCursor(), openLastVersions(write, segments)));
+              return IndexCursor.merge(
+                  List.of(tail.openCursor(), openLastVersions(write, segments)));
             }));
   }
 
@@ -52,13 +53,17 @@ final class IndexDeriver {
                 records,
                 EncodedBlockWrite::encodePointer,
                 write ->
-                    write.needsPreviousValue() ? openLastVersions(write, segments) : SortedEntries.EMPTY.openCursor())
+                    write.needsPreviousValue()
+                        ? openLastVersions(write, segments)
+                        : SortedEntries.EMPTY.openCursor())
             .stream()
             .map(VersionPointers::shortenEntry)
             .toList());
   }
 
-  /** Opens the newest segment that has the field of {@code write}. A busy field is in all of them. */
+  /**
+   * Opens the newest segment that has the field of {@code write}. A busy field is in all of them.
+   */
   private static RangeCursor openLastVersions(
       EncodedFieldWrite write, IntFunction<Iterable<RangeCursor>> segments) {
     byte[] prefix = TreeKeys.createVersionsPrefix(write.getCell());

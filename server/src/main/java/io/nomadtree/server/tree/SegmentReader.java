@@ -64,7 +64,9 @@ final class SegmentReader {
     return cursors;
   }
 
-  /** As {@link #openCursors}, but it consults a segment's filter only when the next one is needed. */
+  /**
+   * As {@link #openCursors}, but it consults a segment's filter only when the next one is needed.
+   */
   Iterable<RangeCursor> iterateCursors(
       long placementKey, List<StoredSegment> segments, int fingerprint) {
     return () ->

@@ -202,7 +202,7 @@ class TreeStoreTest {
   void foldOfABusyCounterReadsOnlyItsNewestSegment() {
     TreeFixture smallTree = new TreeFixture(store, 32 << 10);
     long[] lookupCounts = new long[4];
- for (long timestamp = 1; timestamp <= 4000; timestamp++) {
+    for (long timestamp = 1; timestamp <= 4000; timestamp++) {
       smallTree.apply(createAddition(timestamp, 1));
       if (timestamp % 20 == 0) {
         long initialCount = store.getLookupCount();
@@ -210,8 +210,8 @@ class TreeStoreTest {
         lookupCounts[(int) (timestamp - 1) / 1000] += store.getLookupCount() - initialCount;
       }
     }
-    
-assertThat(lookupCounts[3]).isLessThan(lookupCounts[1] * 5 / 4);
+
+    assertThat(lookupCounts[3]).isLessThan(lookupCounts[1] * 5 / 4);
   }
 
   @Test
