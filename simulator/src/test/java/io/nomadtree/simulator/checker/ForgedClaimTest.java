@@ -13,6 +13,7 @@ import static io.nomadtree.simulator.checker.Operations.delete;
 import static io.nomadtree.simulator.checker.Operations.ensure;
 import static io.nomadtree.simulator.checker.Operations.insert;
 import static io.nomadtree.simulator.checker.Operations.merge;
+import static io.nomadtree.simulator.checker.Operations.move;
 import static io.nomadtree.simulator.checker.Operations.rename;
 import static io.nomadtree.simulator.checker.Operations.set;
 import static io.nomadtree.simulator.checker.Scenario.ACME;
@@ -123,7 +124,7 @@ class ForgedClaimTest {
     Upload upload = rep.send(pending);
     (isRecovered ? upload.markViewLost() : upload).commit();
 
-    scenario.assertJudged(isRecovered != List.of("intact", "resentPredecessor").contains(variant));
+    scenario.assertJudged(isRecovered != variant.equals("intact"));
   }
 
   @Test
@@ -276,6 +277,26 @@ class ForgedClaimTest {
     }
 
     scenario.assertJudged(variant.equals("correct"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void resendLacksTheGrantThatALostMoveHadGiven(boolean isCommitted) {
+    Scenario.Device westRep =
+        scenario.addDevice(
+            Credentials.newBuilder().setAuthor("west").addWritePaths("/west").build());
+    office.commit(move(BOLT, Scenario.WEST));
+    westRep.advanceBase();
+    Upload edit = westRep.commit(set(BOLT, "phone", "2"));
+    scenario.restoreBackup(SETUP_TIMESTAMP);
+
+    if (isCommitted) {
+      westRep.resend(edit).commit();
+    } else {
+      westRep.resend(edit).reject(BASE_LOST);
+    }
+
+    scenario.assertJudged(!isCommitted);
   }
 
   private Upload sendOrder(int quantity) {

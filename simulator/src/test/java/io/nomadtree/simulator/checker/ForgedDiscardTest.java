@@ -1,5 +1,12 @@
 package io.nomadtree.simulator.checker;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static io.nomadtree.simulator.checker.Scenario.ROOT;
+import static io.nomadtree.simulator.checker.Scenario.TERMS;
+import io.nomadtree.protocol.Value;
+import java.nio.ByteBuffer;
+import io.nomadtree.protocol.Operation;
 import static io.nomadtree.protocol.GuardFailure.UNSEEN_CHANGE;
 import static io.nomadtree.simulator.checker.Operations.add;
 import static io.nomadtree.simulator.checker.Operations.delete;
@@ -170,6 +177,22 @@ class ForgedDiscardTest {
     scenario.assertViolates(Promise.JUSTIFIED_REFUSAL, "expected {COMMITTED, unobserved 0}");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void abbreviatedHashCoversText(boolean isForged) {
+    office.commit(set(TERMS, "text", "current"));
+    Operation.Builder operation = delete(TERMS).toBuilder();
+    operation
+        .getDeleteBuilder()
+        .addObservedNodes(TERMS)
+        .setObservedHash(hashAbbreviatedTerms(isForged ? "outdated" : "current"));
+    rep.observeNothing();
+    rep.commit(operation.build());
+    assertThat(scenario.check().violations())
+        .filteredOn(violation -> violation.promise() == Promise.SERIALIZABLE)
+        .hasSize(isForged ? 1 : 0);
+  }
+
   private void assertDelete(ByteString nodeId, boolean isForged) {
     rep.send(delete(nodeId)).addUnobservedIndex(0).commit();
     if (isForged) {
@@ -177,5 +200,20 @@ class ForgedDiscardTest {
     } else {
       scenario.assertPasses();
     }
+  }
+
+  /** Encodes /terms with the field "text" as the contract does. {@code text} is ASCII. */
+  private static ByteString hashAbbreviatedTerms(String text) {
+    ByteBuffer value = ByteBuffer.allocate(64).put((byte) Value.TEXT_FIELD_NUMBER);
+    value.putInt(text.length()).put(text.getBytes(UTF_8));
+    ByteBuffer facts = ByteBuffer.allocate(128).put(TERMS.toByteArray()).put((byte) 1);
+    facts.put(ROOT.toByteArray()).putInt(5).put("terms".getBytes(UTF_8));
+    facts.putInt(1).putInt(4).put("text".getBytes(UTF_8));
+    return hashBytes(facts.put((byte) 255).put(hashBytes(value).toByteArray()));
+  }
+
+  private static ByteString hashBytes(ByteBuffer buffer) {
+    return ByteString.copyFrom(
+        Identifiers.computeSha256(ByteString.copyFrom(buffer.flip())), 0, 16);
   }
 }
