@@ -25,7 +25,6 @@ import static io.nomadtree.simulator.checker.Scenario.TERMS;
 import io.nomadtree.protocol.Claim;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.simulator.checker.Scenario.Upload;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;

@@ -1,12 +1,5 @@
 package io.nomadtree.simulator.checker;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static org.assertj.core.api.Assertions.assertThat;
-import static io.nomadtree.simulator.checker.Scenario.ROOT;
-import static io.nomadtree.simulator.checker.Scenario.TERMS;
-import io.nomadtree.protocol.Value;
-import java.nio.ByteBuffer;
-import io.nomadtree.protocol.Operation;
 import static io.nomadtree.protocol.GuardFailure.UNSEEN_CHANGE;
 import static io.nomadtree.simulator.checker.Operations.add;
 import static io.nomadtree.simulator.checker.Operations.delete;
@@ -20,10 +13,17 @@ import static io.nomadtree.simulator.checker.Scenario.ACME_CONTACT;
 import static io.nomadtree.simulator.checker.Scenario.ACME_NOTE;
 import static io.nomadtree.simulator.checker.Scenario.ACME_ORDERS;
 import static io.nomadtree.simulator.checker.Scenario.BOLT;
+import static io.nomadtree.simulator.checker.Scenario.ROOT;
+import static io.nomadtree.simulator.checker.Scenario.TERMS;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.nomadtree.protocol.Operation;
 import io.nomadtree.protocol.Transaction;
+import io.nomadtree.protocol.Value;
 import io.nomadtree.simulator.checker.Scenario.Upload;
+import java.nio.ByteBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;

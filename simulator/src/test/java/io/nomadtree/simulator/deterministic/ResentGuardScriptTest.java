@@ -3,6 +3,7 @@ package io.nomadtree.simulator.deterministic;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nomadtree.client.NodeReference;
+import io.nomadtree.client.Retry;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.GuardFailure;
@@ -74,6 +75,8 @@ class ResentGuardScriptTest extends ScriptedTestBase {
     assertWaits(edits.getLast(), GuardFailure.VALUE_CHANGED);
     assertThat(getNode("/west/acme").getText("phone")).isEqualTo("2");
     assertThat(findId("/west/acme/contact")).isNull();
+    assertCommitted(queueRetry(createRetry(edits.getLast()).skipOperation(0).skipOperation(1)));
+    assertInboxIsEmpty();
   }
 
   @Test
@@ -90,6 +93,7 @@ class ResentGuardScriptTest extends ScriptedTestBase {
 
     assertWaits(quoted, GuardFailure.PREDICATE_FALSE);
     assertWaits(counted, GuardFailure.PREDICATE_FALSE);
+    assertCommitted(queueRetry(createRetry(quoted).skipOperation(0)));
   }
 
   @Test
@@ -103,6 +107,8 @@ class ResentGuardScriptTest extends ScriptedTestBase {
     sync(rep);
 
     assertWaits(edit, GuardFailure.VALUE_CHANGED);
+    retryWithConsent(edit);
+    assertThat(getNode("/west/acme").getText("phone")).isEqualTo("2");
   }
 
   @Test
@@ -117,6 +123,8 @@ class ResentGuardScriptTest extends ScriptedTestBase {
 
     assertWaits(merge, GuardFailure.UNSEEN_CHANGE);
     assertThat(findId("/west/acme/4711")).isEqualTo(order);
+    retryWithConsent(merge);
+    assertThat(findId("/east/bolt/4711")).isEqualTo(order);
   }
 
   @Test
@@ -131,5 +139,34 @@ class ResentGuardScriptTest extends ScriptedTestBase {
 
     assertWaits(delete, GuardFailure.UNSEEN_CHANGE);
     assertThat(findId("/west/acme")).isEqualTo(acme);
+    retryWithConsent(delete);
+    assertThat(findId("/west/acme")).isNull();
+  }
+
+  @Test
+  void deleteSparesAnUncarriedChildWhoseMoveIsLost() {
+    share(tx -> order = tx.insert(acme, "4711", Map.of()));
+    rep.getDevice().subscribe(List.of(Subscription.newBuilder().setPath("/").setDepth(2).build()));
+    sync(rep);
+    BackupOperator.Backup backup = createBackup();
+    share(tx -> tx.move(order, bolt));
+    TransactionId delete = commit(rep, tx -> tx.delete(acme));
+
+    restoreAndSyncInOrder(backup, rep, office);
+
+    assertWaits(delete, GuardFailure.UNSEEN_CHANGE);
+    retryWithConsent(delete);
+    assertThat(findId("/west/acme")).isNull();
+    assertThat(findId("/east/bolt/4711")).isEqualTo(order);
+  }
+
+  /** Widens the rep's scope, so that it can list what its retry overwrites. */
+  private void retryWithConsent(TransactionId id) {
+    rep.getDevice().subscribe("/");
+    sync(rep);
+    Retry retry = createRetry(id);
+    rep.getDevice().previewRetry(retry).forEach(retry::consent);
+    assertCommitted(queueRetry(retry));
+    assertInboxIsEmpty();
   }
 }

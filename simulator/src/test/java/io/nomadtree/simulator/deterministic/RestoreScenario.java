@@ -211,13 +211,17 @@ final class RestoreScenario {
             .flatMap(event -> event.getUpload().getTransactionsList().stream())
             .map(SentTransaction::getId)
             .collect(Collectors.toSet());
-    List<Verdict> verdicts = new ArrayList<>(backupOperator.listVerdicts(Long.MAX_VALUE));
-    // The checker judges the server's own retries.
-    verdicts.removeIf(verdict -> verdict.hasClaim() && !sentIds.contains(verdict.getTransaction()));
+    Set<Verdict> serverRetries =
+        fleet.getEvents().stream()
+            .map(event -> event.getStoredRetry().getVerdict())
+            .filter(verdict -> verdict.hasClaim() && !sentIds.contains(verdict.getTransaction()))
+            .collect(Collectors.toSet());
+    List<Verdict> verdicts = backupOperator.listVerdicts(Long.MAX_VALUE);
     List<Verdict> known = listEntries().stream().map(OutboxEntry::verdict).toList();
     assertThat(known).doesNotHaveDuplicates();
     assertThat(verdicts).doesNotHaveDuplicates().containsAll(known);
-    assertThat(verdicts).isSubsetOf(known);
+    // No device knows the server's own retries. The checker judges those that the history has.
+    assertThat(verdicts).filteredOn(verdict -> !serverRetries.contains(verdict)).isSubsetOf(known);
     assertThat(verdicts)
         .filteredOn(verdict -> failedIds.contains(verdict.getTransaction()))
         .allMatch(verdict -> verdict.getError().getCode() == ErrorCode.FAILED_BEFORE_RESTORE);

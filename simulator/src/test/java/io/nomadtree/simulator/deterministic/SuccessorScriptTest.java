@@ -13,6 +13,7 @@ import io.nomadtree.server.auth.Principal;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -334,6 +335,34 @@ class SuccessorScriptTest extends ScriptedTestBase {
 
     assertThat(getNumber("/east/bolt", "stock")).isEqualTo(10);
     assertThat(getNumber("/west/acme/orders", "stock")).isEqualTo(1);
+  }
+
+  @Test
+  void additionWaitsForAStockCountBehindManyLaterAdditions() {
+    BackupOperator.Backup backup = createBackup();
+    commit(addDevice(Principal.createAdministrator("buyer")), tx -> tx.add(acme, "stock", 1));
+    TransactionId sale = commit(rep, tx -> tx.add(acme, "stock", -1));
+    sync(office);
+    TransactionId count = commit(office, tx -> tx.set(acme, "stock", 100));
+    IntStream.range(0, 40).forEach(_ -> commit(office, tx -> tx.add(acme, "stock", 1)));
+
+    restoreAndSyncInOrder(backup, office, rep);
+
+    assertWaitsFor(sale, count);
+    assertThat(getNumber("/west/acme", "stock")).isEqualTo(140);
+  }
+
+  @Test
+  void orderWaitsBehindALaterDeleteOfItsFirstParent() {
+    BackupOperator.Backup backup = createBackup();
+    TransactionId order = commit(rep, tx -> tx.insert(acme, "4711", Map.of()));
+    commit(rep, tx -> tx.move(tx.resolve("/west/acme/4711"), bolt));
+    sync(office);
+    TransactionId delete = commit(office, tx -> tx.delete(acme));
+
+    restoreAndSyncInOrder(backup, office, rep);
+
+    assertWaitsFor(order, delete);
   }
 
   private List<Consumer<TransactionBuilder>> listWrites(Race race, NodeId orders) {
