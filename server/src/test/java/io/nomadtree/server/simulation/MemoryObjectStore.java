@@ -40,6 +40,8 @@ public final class MemoryObjectStore {
   private int failurePercent;
   private int maxDelayMillis = 5;
 
+  private final List<String> readNames = new ArrayList<>();
+
   public MemoryObjectStore(Simulation simulation) {
     this.simulation = simulation;
   }
@@ -74,6 +76,11 @@ public final class MemoryObjectStore {
     PutCounter counter = new PutCounter(filter);
     putCounters.add(counter);
     return () -> counter.peakCount;
+  }
+
+  /** Returns the name of each get so far. */
+  public List<String> getReadNames() {
+    return readNames;
   }
 
   /** While the store is down, each request fails without effect. */
@@ -113,6 +120,7 @@ public final class MemoryObjectStore {
     @Override
     public CompletableFuture<Optional<ByteString>> getObject(String name) {
       ObjectNames.checkName(name);
+      readNames.add(name);
       return sendRequest(() -> Optional.ofNullable(objects.get(name)));
     }
 

@@ -15,7 +15,9 @@ import io.nomadtree.protocol.UpdateDeviceRequest;
 import io.nomadtree.protocol.Verdict;
 import io.nomadtree.server.archive.ArchiveSettings;
 import io.nomadtree.server.auth.Principal;
+import io.nomadtree.server.backup.BackupFormat;
 import io.nomadtree.server.inspection.TokenEndingSource;
+import io.nomadtree.server.proto.BackupRequest;
 import io.nomadtree.server.proto.ConsumerUpdate;
 import io.nomadtree.server.proto.InspectionRequest;
 import io.nomadtree.server.proto.ShardRequest;
@@ -24,6 +26,7 @@ import io.nomadtree.server.restore.ArchiveRestore;
 import io.nomadtree.server.restore.BackupLoader;
 import io.nomadtree.server.restore.Cut;
 import io.nomadtree.server.restore.RestorePlan;
+import io.nomadtree.server.rpc.Futures;
 import io.nomadtree.server.simulation.MemoryObjectStore;
 import java.time.Duration;
 import java.time.Instant;
@@ -100,6 +103,41 @@ final class ArchiveRestoreScriptTest extends ArchiveRestoreTestBase {
 
     assertThat(operator.countRelayedPages()).isGreaterThanOrEqualTo(plan.base().getPageIdsCount());
     assertThat(target.listVerdicts()).isEqualTo(source.listVerdicts(plan.cut().timestamp()));
+  }
+
+  @Test
+  void readsAPageOnceForRepeatsOfARunningRequest() {
+    configureBases(Duration.ofSeconds(30), ArchiveSettings.DEFAULT_RETENTION);
+    awaitBaseThrough(commit(rep).getTimestamp());
+    Target target = createTarget();
+    ArchiveRestore restore =
+        new ArchiveRestore(
+            target.operator.getReader(), target.operator.createLoader(), /* isTest= */ true);
+    restore.loadCut(
+        restore.planRestore(Cut.Target.LATEST, target.simulation.getRandom()),
+        ArchiveRestore.DEFAULT_PAGE_BYTES);
+    target.simulation.runFor(10_000);
+    String name =
+        target.store.getObjects().keySet().stream()
+            .filter(key -> key.contains("/pages/"))
+            .findFirst()
+            .orElseThrow();
+    BackupRequest request =
+        BackupRequest.newBuilder()
+            .setFormatVersion(BackupFormat.VERSION)
+            .setRestoreArchivedPage(name)
+            .build();
+    target.store.getReadNames().clear();
+    target.store.setMaxDelayMillis(1000);
+
+    target.cluster.call(
+        (node, operator) ->
+            Futures.collect(
+                IntStream.range(0, 10)
+                    .mapToObj(_ -> node.runBackupStep(operator, request))
+                    .toList()));
+
+    assertThat(target.store.getReadNames()).containsOnlyOnce(name);
   }
 
   @Test
