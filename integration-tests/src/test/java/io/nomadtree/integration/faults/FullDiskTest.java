@@ -54,6 +54,8 @@ final class FullDiskTest extends FaultTestBase {
   /** Does what a service manager does. The node must not mistake the error for corruption. */
   private void restartOnFullDisk(int nodeId) throws IOException {
     cluster.killNode(nodeId);
+    // The node can have deleted files since the disk was filled.
+    fillFileSystem(getFillerFile(nodeId));
     assertThatThrownBy(() -> cluster.startNode(nodeId))
         .hasMessageContaining("No space left on device");
   }
