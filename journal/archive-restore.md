@@ -88,4 +88,4 @@ Its first complete run lost an import, which did not yet wait for the archive.
 Each has a script in `ArchiveRestoreScriptTest` now. The first needs a source whose batch numbers are above the target's from the first addition on.
 
 Decryption ran at 35 to 52 MiB/s on one thread of that machine in a fresh JVM, probably because a call for each MiB never makes the JIT compile the cipher's intrinsics.
-A restore reads everything twice, and applies one page of the log at a time. Neither has been tuned, or measured on a large archive.
+A restore reads everything twice, and applies one page of the log at a time. [The run at full size](where-the-time-goes.md) measured both, and moved the reading of a base to the nodes.

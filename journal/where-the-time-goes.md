@@ -33,10 +33,13 @@ the recording, and *disk* the wait for I/O. *Stolen* is what the hosts took. The
 | 40,000 in 60 s | 60 s | The same | Syncs: 30, 54, 60 s | 74; 659 ms | 9; 11; 3; 13; 65% | The same | Waiting for others: scans of a warehouse behind other reps' commits. The server that lost 49% had 14% of the slowest 1% |
 | The same, with a zone cut off after 30.5 s | 63 s | 0.7 s more for a third of the shards: the measured election | Syncs: 30, 55, 63 s | 174; 14,668 ms | 13 in the nodes; 8; 3; 12; 64% | Scans at new leaders | A fault: four warehouses' new leaders served scans in 5 s on average, with two cores waiting for the disk |
 | 40,000 at once | No result | 2.1 s: 10.1 ms of CPU each, as on three nodes | Syncs: about 14 s, 30 s, never | On the servers: a mean of 603 ms | 19 in the nodes; 10; 2; 17; 52% | Downloads, and then the simulator | The device processes ran out of heap. Until then, the servers completed 3,600 to 3,800 syncs a second |
+| Restore of the base and of the storms' log | 786 s | 111 s: 214 GB once over the stores' links | The base was loaded after 457, 480, 576 s, and the log on all at the end | | 9; 12; 3; 13; 65% | The check of the base (165 s) and of the log (80 s), the last copyset (95 s), and the log's replay by one command (200 s) | A slower machine: one server of the last copyset lost 52% to its host |
 
 **No phase is within twice its limit, and no storm meets its target** of 100, 250 and 500 ms. The servers were never busy, so more or faster cores would change little.
 
 The checker found 0 violations in the recorded history of all four storms: 8,412,746 commits, 48,368 refusals and 165,229 replicas. The simulator had died by then, so **the final audit of the tree and the inbox did not run**.
+After the restore, the exports of three territories equaled the source's. The import of the second run below wrote to the same store meanwhile. The one restored node that we measured took 18 GB, twice as much as before,
+because a backup has both copies of an imported text.
 
 ### Inside a sync
 
@@ -64,6 +67,7 @@ Each node records the wall-clock time of its stages, and the script joins them w
 | At 50 syncs a second, most traffic is a fixed cost of 192 shards | Of 278 messages for each sync, 113 are clock readings, link probes and cluster reports. About 5 of 23 log entries are the sync's; the archive's rounds and the feed call every shard 4 times a second |
 | Young collections | 55 ms at the median, because the young generation is at least 30% of the heap |
 | One feed consumer reads 4,600 events a second | It needed 466 s for the 60 s storm, because each page waited for a round of the archive. `30004ba2` removes that wait |
+| One command reads the log twice, and merges it | 280 of the restore's 786 s, for 65,691 segments with about 8 million transactions |
 | The importer plans in SQLite | 159 s of CPU for each GB, 37% of it in `PlanStore`. The nodes need 57 s for three replicas |
 
 Cold data is no obstacle: reading the facts of a prepare took 0.19 ms, and a disk read 0.25 ms.
@@ -76,7 +80,7 @@ Cold data is no obstacle: reading the facts of a prepare took 0.19 ms, and a dis
 | The search for rows of totals ran a pattern over every note | Only over cells of up to 100 characters | From 23% to 8% of an importer's samples |
 | A resumed part read its rows back one at a time, and none had finished after 2 minutes | It lists two levels at a time | `ImportPartsTest` counts the requests. Not measured at size |
 | A backup found its shards one after the other, each with a cold S3 client | It reads their ranges first, and starts all at once | Not measured. The walk took about 35 s |
-| The restore command read every page twice and sent it once | The nodes check and load the pages of their own archive | The command alone read 385 MB/s, which is 9 minutes for each pass. The nodes checked all pages in about 155 s |
+| The restore command read every page twice and sent it once | The nodes check and load the pages of their own archive | The command alone read 385 MB/s, which is 9 minutes for each pass. The nodes check them in 155 to 165 s, and load them in 190 s, without the last copyset. The former restore was not run at this size |
 | A storm used up the only outboxes | `storm.earlierStorms` | One load serves all storms |
 
 For the restore we also considered giving the nodes the source's location and credentials, which would serve `--test` too. Then an administrator's request would make a node read any URL or directory.
