@@ -38,7 +38,7 @@ new record. When the queue of evictions overflowed, loads needed a seek through 
 - An evicted head is stored once it lacks four records, or if it has new rows and the queue is short.
 
 In a third run, of 360 s at a load of over 100, the seeks were gone. The gets that replace them took 1.0 ms of a sync at first and 2.0 ms at the end, and compaction 2.0 and 4.8 ms.
-Its intervals had 11 to 23 ms for each sync, with the peaks during merges of all runs.
+Its intervals had 11 to 23 ms for each sync, and the last third had 98% of the first third's rate. The last profile had a merge of all runs.
 
 ## Other costs
 
@@ -47,7 +47,7 @@ Its intervals had 11 to 23 ms for each sync, with the peaks during merges of all
 | Heads wait for a quiet shard, at most 15 minutes | They followed a sync by a minute. In `measure-sync` the entries for heads and segments had about 35 KB for each sync, as much as its commit. The work is moved out of the peak, and is not removed |
 | Pruning hashes a canonical transaction as it is stored | Parsing and serializing it again took 9% of one profile. The reader's test of the encoding had accepted any order inside metadata, and is now exact |
 | A fold reads a counter's previous value from the newest segment that has it | It had read a page of every segment for each counter, so its cost grew with a warehouse's history. In a unit test, the gets of 50 folds had doubled with twice the history |
-| The preload of heads pauses after a step that waited for the disk | After a zone's loss at 300 GB, scans at new leaders waited for up to 19 s, and several preloads shared their three threads. Whether that was the cause is not known, and the gain was not measured. The other suspect remains: a new leader builds a warehouse's summary of changes from days of records, while the other scans wait for it on those threads |
+| The preload of heads pauses after a step that waited for the disk | After a zone's loss at 300 GB, scans at new leaders waited for up to 19 s, and several preloads shared their three threads. Whether that was the cause is not known, and the gain was not measured. The files are already opened without read-ahead. Another suspect remains: one scan builds a busy partition's summary of changes, with a cold read for each changed block, while that partition's other scans wait on all but one of the threads |
 | A stored head folds a tail of 16 KiB | A third of the cold reads loaded whole tails of imported rows, to list the children of a reassigned account |
 
 ## Cold reads
