@@ -79,9 +79,10 @@ final class RollingUpgrade extends Drill {
     run.nodes
         .getClient()
         .awaitStatus(
-            status ->
-                status.clusterMap() instanceof ClusterMap map
-                    && map.getActiveClusterVersion() == NEXT_VERSION);
+            status -> {
+              ClusterMap map = status.clusterMap();
+              return map != null && map.getActiveClusterVersion() == NEXT_VERSION;
+            });
   }
 
   private static void checkRefused(String expectedText, Parallel.Task step) throws Exception {

@@ -89,7 +89,7 @@ final class SyncBreakdown {
             .toList();
     List<Sync> tail = sorted.subList((int) (sorted.size() * (1 - TAIL_SHARE)), sorted.size());
     output.println(
-        "\n| Part of a sync, in ms | Mean | p50 | p99 | Mean of the slowest 1% of the syncs |\n|---|---|---|---|---|");
+        "\n| Part of a sync, in ms | Mean | p50 | p99 | Mean of the slowest hundredth of the syncs |\n|---|---|---|---|---|");
     listParts()
         .forEach(
             (name, getMillis) -> {
