@@ -253,7 +253,7 @@ final class ExpectedVerdict {
         && !chain.getOperation().getResolve().getDismissed();
   }
 
-  private boolean canPinHaveEnded() {
+  boolean canPinHaveEnded() {
     return isErrorAllowed(ErrorCode.HISTORY_PRUNED);
   }
 

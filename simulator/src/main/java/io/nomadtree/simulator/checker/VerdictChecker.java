@@ -58,7 +58,7 @@ record VerdictChecker(
     if (match == null) {
       reportDifference(entry, expected);
     } else if (entry.getVerdict().getError().getCode() == ErrorCode.BASE_LOST) {
-      checkWaitingCause(entry, authorization, match.conflictWrites());
+      checkWaitingCause(entry, authorization, match.conflictWrites(), expected.canPinHaveEnded());
     } else if (!match.conflictWrites().isEmpty()) {
       entry.setConflictWrites(match.conflictWrites());
       checkConflictDetails(entry, authorization, match.conflictWrites());
@@ -228,16 +228,16 @@ record VerdictChecker(
 
   /**
    * Checks the write that waiting work names, which must be one of {@code writes}. Only a conflict
-   * with a successor has to name one.
+   * with a successor has to name one, unless that can be pruned.
    */
   private void checkWaitingCause(
-      TransactionEntry entry, Authorization authorization, List<Write> writes) {
+      TransactionEntry entry, Authorization authorization, List<Write> writes, boolean canBePruned) {
     Verdict verdict = entry.getVerdict();
     if (verdict.getGuardFailure() == GuardFailure.ALREADY_RESOLVED) {
       writes.forEach(tree::undoDismissal);
     }
     boolean needsConflict =
-        verdict.getGuardFailure() == GuardFailure.SUCCESSOR_CONFLICT && !writes.isEmpty();
+        verdict.getGuardFailure() == GuardFailure.SUCCESSOR_CONFLICT && !writes.isEmpty() && !canBePruned;
     if (!verdict.hasConflict() && !needsConflict) {
       return;
     }
