@@ -10,7 +10,7 @@ import java.time.Duration;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
-/** Resends that return after their pins have ended, when their successors' versions are pruned. */
+/** Resends that return after the resend period, when their successors' versions are pruned. */
 class PrunedSuccessorScriptTest extends ScriptedTestBase {
   @Test
   void additionDoesNotPassAStockCountThatIsPruned() {
@@ -23,21 +23,20 @@ class PrunedSuccessorScriptTest extends ScriptedTestBase {
 
     resendAfterPruning();
 
-    assertWaits(sale, GuardFailure.SUCCESSOR_CONFLICT);
+    assertWaitsForPrunedHistory(sale);
   }
 
+  /** An ensure of a live node changes nothing, so the server cannot rule out a pruned one. */
   @Test
-  void deleteDoesNotPassAnEnsureThatIsPruned() {
+  void deleteOfAnEnsuredNodeWaitsAlthoughItHasNoSuccessor() {
     NodeId orders = shareEnsured(acme, "orders");
     BackupOperator.Backup backup = createBackup();
     TransactionId delete = commit(rep, tx -> tx.delete(orders));
-    sync(office);
-    commit(office, tx -> tx.ensure(acme, "orders"));
     restoreAndSyncInOrder(backup, office);
 
     resendAfterPruning();
 
-    assertWaits(delete, GuardFailure.SUCCESSOR_CONFLICT);
+    assertWaitsForPrunedHistory(delete);
     assertThat(findId("/west/acme/orders")).isEqualTo(orders);
   }
 
@@ -60,7 +59,12 @@ class PrunedSuccessorScriptTest extends ScriptedTestBase {
 
   @Override
   RetentionPolicy getRetention() {
-    return new RetentionPolicy(Duration.ofSeconds(1), Duration.ofMinutes(1));
+    return new RetentionPolicy(Duration.ofSeconds(1), Duration.ofMinutes(1), Duration.ofMinutes(1));
+  }
+
+  private void assertWaitsForPrunedHistory(TransactionId id) {
+    assertThat(assertWaits(id, GuardFailure.SUCCESSOR_CONFLICT).getError().getMessage())
+        .contains("is pruned");
   }
 
   private void resendAfterPruning() {
