@@ -244,6 +244,13 @@ class UnicodeNameTest extends OfficeTestBase {
   }
 
   @Test
+  void nfcGrantDoesNotOpenAStoredNameInAMixedForm() {
+    NodeId stored = ensureExactName(openDevice(admin), NodeId.parse(admin.getId("~")), MIXED);
+
+    assertFails(() -> createCaller(MIXED_IN_NFC).getId(stored.toString()), "NOT_AUTHORIZED");
+  }
+
+  @Test
   void refusesASiblingOfAStoredNameInAMixedForm() {
     ensureExactName(openDevice(admin), NodeId.parse(admin.getId("~")), MIXED);
 

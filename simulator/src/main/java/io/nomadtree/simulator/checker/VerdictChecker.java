@@ -231,13 +231,18 @@ record VerdictChecker(
    * with a successor has to name one, unless that can be pruned.
    */
   private void checkWaitingCause(
-      TransactionEntry entry, Authorization authorization, List<Write> writes, boolean canBePruned) {
+      TransactionEntry entry,
+      Authorization authorization,
+      List<Write> writes,
+      boolean canBePruned) {
     Verdict verdict = entry.getVerdict();
     if (verdict.getGuardFailure() == GuardFailure.ALREADY_RESOLVED) {
       writes.forEach(tree::undoDismissal);
     }
     boolean needsConflict =
-        verdict.getGuardFailure() == GuardFailure.SUCCESSOR_CONFLICT && !writes.isEmpty() && !canBePruned;
+        verdict.getGuardFailure() == GuardFailure.SUCCESSOR_CONFLICT
+            && !writes.isEmpty()
+            && !canBePruned;
     if (!verdict.hasConflict() && !needsConflict) {
       return;
     }
