@@ -152,6 +152,7 @@ the [manual](../README.md#documentation) describes today's. [bugs/](bugs) has th
 - [A model's review of the checker's erasures, parts and epochs, and of the changed tests](checker-review-erasures.md)
 - [Checks of the promises on real processes](promise-review.md)
 - [The scripts of old bugs after the redesign of restores](promise-review-0.4.0.md)
+- [A model's review of the tests and scripts that the redesign of restores changed](restore-tests-review.md)
 - [A model's review of the witnesses and the copied bytes](witness-review.md)
 - [A model's review of validation](validation-review.md)
 - [Code review](code-review.md)

@@ -47,4 +47,4 @@ so their backups were copies. They also pass with `--archive none`.
 
 `backup/failed_backup_advances_horizon` kills a node once the first page of transactions exists, and needs that backup to fail. The backup finished in 3 of 4 runs,
 so the kill is probably too late. In one of those runs a variant restored that backup: the device resent only the two later orders, and all eight were there.
-In the fourth run, which had no archive, the backup failed and the script passed. The script still needs a trigger that does not race.
+In the fourth run, which had no archive, the backup failed and the script passed. [A later review](restore-tests-review.md) gave it a trigger that does not race, and corrected the six.
