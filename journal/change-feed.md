@@ -89,3 +89,17 @@ The benchmark had also counted the consumer's last wait of 4 s, in which the lea
 Each request first asked for an urgent round up to the present, even if its cursor was minutes behind. On 48 servers with 192 shards a round took 0.37 s, and
 rounds ran three times a second instead of twice. Each logs a ceiling on every shard, which was most of the cluster's log entries at 50 syncs a second. A waiting
 reader now takes what is archived, and otherwise waits for an ordinary round. Under load an event can arrive up to 0.5 s later. This was not measured at that size again.
+
+### Whole runs
+
+`bench/measure-sync` on 12 cores of an idle machine, alternately. The second build also has the other changes between the two commits.
+
+| CPU ms for each sync | `addcaa23` | `e35f12a3` |
+|---|---|---|
+| Nodes, without a consumer | 8.16, 6.60, 7.25 | 7.74, 10.87, 10.01 |
+| Devices in those runs | 6.01, 5.49, 5.47 | 5.90, 7.56, 6.79 |
+| Nodes, with a consumer | 14.17, 12.02, 14.17 | 9.10, 9.03, 12.86 |
+| Allocated MB, without and with it | 2.36; 5.85 to 6.37 | 2.04; 3.58 to 3.64 |
+
+The consumer added 5.4 to 6.9 ms before, which includes the benchmark's last wait. Afterwards the differences were 1.4, −1.8 and 2.9 ms, so the host's contention exceeds what is
+measured. **These runs show no gain for a sync without a consumer**, and do not exclude a loss: the devices' CPU rose less than the nodes' in the two slow runs.

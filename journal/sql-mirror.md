@@ -47,3 +47,5 @@ A replay of 4,000 syncs into empty tables, and one storm on 12 shared cores, bot
 
 A page of 8,900 events then took 0.2 s on the node, and 0.3 s to write. PostgreSQL's one backend is about three quarters of that, so it is the next limit.
 Several connections would need prepared transactions to keep the tables at one snapshot.
+
+One run of `bench/measure-mirror --devices 10000` on an idle machine then had a median lag of 2.1 s and a maximum of 4.3 s, and the tables equalled a new copy. The target is still missed.
