@@ -102,4 +102,6 @@ Folds and derived tails had reserved nothing. A tail was limited to 16 MiB of re
 | The head owns the reservation until the fold | A deposed leader never folds, and would keep it |
 | **The open readers of a tail share one reservation, and a fold is a restartable task** | Only tails that are due for a fold count, so a refused read always has a fold to wait for |
 
+**Wrong guess:** that callers retry a refused read. `LargeNodeTest` then failed on a busy machine, with a read directly after a commit of 111,000 nodes. The leader now repeats it.
+
 One fold still takes a whole commit, so its estimate can exceed the pool. It then runs alone.

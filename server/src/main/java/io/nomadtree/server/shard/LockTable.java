@@ -9,6 +9,7 @@ import io.nomadtree.server.proto.PrepareResponse;
 import io.nomadtree.server.runtime.Scheduler;
 import io.nomadtree.server.tree.Cell;
 import io.nomadtree.server.tree.NodeHistory;
+import io.nomadtree.server.tree.PendingIndexException;
 import io.nomadtree.server.tree.TreeReader;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -206,6 +207,9 @@ final class LockTable {
       if (waiter.blockedLocks.isEmpty()) {
         waiter.blockedLocks = findBlocked(waiter.locks, self, claims, values, blockers);
       }
+    } catch (PendingIndexException _) {
+      // Without the value it shares nothing, and waits for a release.
+      waiter.blockedLocks = waiter.locks;
     }
     if (waiter.blockedLocks.isEmpty()) {
       grant(waiter.attempt, waiter.locks, leadership::issueTimestamp);

@@ -13,6 +13,7 @@ import io.nomadtree.server.rpc.KeyRange;
 import io.nomadtree.server.rpc.ShardRouter;
 import io.nomadtree.server.runtime.StageEvent;
 import io.nomadtree.server.tree.NodeHistory;
+import io.nomadtree.server.tree.PendingIndexException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -128,13 +129,18 @@ public final class Participant {
     long releaseCount = lockTable.getExclusiveReleaseCount();
     KeyRange parentRange = needsParents ? leadership.getRange() : null;
     CompletableFuture<FactReader.Result> facts =
-        CompletableFuture.supplyAsync(
+        PendingIndexException.retryRead(
+            leadership,
             () ->
-                StageEvent.measure(
-                    "readFacts",
-                    leadership.getShardId(),
-                    () -> FactReader.read(leadership.getState(), request.getQuery(), parentRange)),
-            leadership.getEnvironment().getCommitPool());
+                CompletableFuture.supplyAsync(
+                    () ->
+                        StageEvent.measure(
+                            "readFacts",
+                            leadership.getShardId(),
+                            () ->
+                                FactReader.read(
+                                    leadership.getState(), request.getQuery(), parentRange)),
+                    leadership.getEnvironment().getCommitPool()));
     Futures.onComplete(
         CompletableFuture.allOf(facts, logged, leased),
         leadership.getExecutor(),

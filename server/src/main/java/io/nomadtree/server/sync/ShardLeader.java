@@ -53,6 +53,7 @@ import io.nomadtree.server.split.ShardMeter;
 import io.nomadtree.server.split.Splitter;
 import io.nomadtree.server.storage.StorageException;
 import io.nomadtree.server.time.ClusterTime;
+import io.nomadtree.server.tree.PendingIndexException;
 import io.nomadtree.server.tree.TreeCaches;
 import java.util.concurrent.CompletableFuture;
 
@@ -283,6 +284,13 @@ final class ShardLeader {
    * other can have left the locks or the log in an unknown state, and halts the node.
    */
   private CompletableFuture<ShardResponse> handle(ShardRequest request) {
+    // A participant repeats only the read of its facts, also for an upload.
+    return request.hasUpload() || request.hasPrepare()
+        ? handleOnce(request)
+        : PendingIndexException.retryRead(leadership, () -> handleOnce(request));
+  }
+
+  private CompletableFuture<ShardResponse> handleOnce(ShardRequest request) {
     try {
       return dispatch(request);
     } catch (RuntimeException e) {

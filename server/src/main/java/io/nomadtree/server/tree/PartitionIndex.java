@@ -1,6 +1,5 @@
 package io.nomadtree.server.tree;
 
-import io.nomadtree.server.rpc.Futures;
 import io.nomadtree.server.storage.RangeCursor;
 import io.nomadtree.server.storage.SortedEntries;
 import java.lang.ref.WeakReference;
@@ -166,8 +165,7 @@ final class PartitionIndex {
     }
     if (!head.tailMemory.tryGrow(byteCount)) {
       cache.dirtyPartitions.markDue(placementKey);
-      throw Futures.createUnavailable(
-          "the index of partition %016x is being built".formatted(placementKey));
+      throw new PendingIndexException(placementKey);
     }
   }
 

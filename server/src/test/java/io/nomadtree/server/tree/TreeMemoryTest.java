@@ -9,6 +9,7 @@ import io.nomadtree.protocol.Value;
 import io.nomadtree.server.proto.PartitionWrite;
 import io.nomadtree.server.proto.ShardWrites;
 import io.nomadtree.server.runtime.MemoryBudget;
+import io.nomadtree.server.shard.LeaderFixture;
 import io.nomadtree.server.simulation.MemoryStore;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
@@ -49,6 +50,22 @@ class TreeMemoryTest {
     tree.compactDuePartitions(timestamp, 0);
 
     assertThat(readText(1)).isEqualTo(TEXT);
+  }
+
+  @Test
+  void leaderRepeatsAReadUntilTheFoldHasEnded() {
+    writeTexts(1, 40);
+    LeaderFixture leader = LeaderFixture.startLeader(new MemoryStore(), 0);
+
+    CompletableFuture<String> text =
+        PendingIndexException.retryRead(
+            leader.leadership(),
+            () -> CompletableFuture.supplyAsync(() -> readText(1), Runnable::run));
+    leader.simulation().runFor(5000);
+    assertThat(text).isNotDone();
+    tree.compactDuePartitions(timestamp, 0);
+
+    assertThat(leader.awaitResult(text)).isEqualTo(TEXT);
   }
 
   @Test
