@@ -14,7 +14,7 @@
 | Orders under heavy back-office activity | `4413cca` |
 | [The download's round](download-round.md) | Its first step against `d4b56c7`, as `ef38f6b` before a rebase; the scan's profile at `4408ae2` and the disturbances at `64489a6`, likewise |
 | Large inputs | `20d560d` |
-| Large data | `ccbbe15e`, with [the changes for that run](where-the-time-goes.md) |
+| Large data | `ccbbe15e`, with [the changes for that run](where-the-time-goes.md); with 60 GB, `556ca196` |
 | Scaling out; the morning sync | `9d1a947e` |
 | A zone lost, on 12 servers | Nodes at `9d1a947e`, devices at `7dbfd1b8` |
 | Cold data | `9d1a947e`; reassigned accounts `b7abfe3f` |

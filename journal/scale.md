@@ -151,7 +151,7 @@ This replaces the unit costs above with those of [the run at full size](where-th
 | Packets | 400 a second for each node, and 62 for each sync | 1,430 a second on each node | Small |
 | Disk reads | 16 to 27 for each sync | 270 to 450 a second on each node | Small |
 | Disk space | 0.53 bytes on each replica for each CSV byte | 48 GB on each node | |
-| Scans of the root's and the price list's shards | One each for each sync | 1,667 a second on two nodes | Under half of the 3,700 that such nodes of 4 cores served for 6 s |
+| Scans of the root's and the price list's shards | One each for each sync | 1,667 a second on two nodes | 60% of the 2,786 syncs/s at which such a node of 4 cores limited a storm |
 | A warehouse | 1,000 reps | 1.7 syncs/s, as in the measured storm of 600 s | |
 | **One feed consumer** | 53 events for each sync; 4,600 events a second | 88,000 events a second | **19 times the supply**: it would catch up after 3 hours |
 | The archive's store | Two objects a second for each shard; a base of 0.71 bytes for each CSV byte | 800 writes a second; 2.1 TB a day | 13 minutes for a base at the measured 26 MB/s of a server, if the store takes 2.6 GB/s |

@@ -57,6 +57,24 @@ Each node records the wall-clock time of its stages, and the script joins them w
 | The whole wait | 8 | 75; 288 | 111; 922 | 1,113; 18,746 |
 | Nodes' CPU for each sync, in ms; packets; disk reads | | 152; 440; 27 | 36; 90; 16 | 38; 97; 20 |
 
+### A second run, with 60 GB
+
+Build `556ca196` ran on 48 other servers of that kind, with the same accounts and 60 GB of CSV. The archive was on during the import, and the nodes were not restarted. Data, build and machines all
+differ from the first run, so **no difference is a measured gain or loss**. The limits are those above.
+
+| Phase | Took | 50%, 90% and the last sync finished after | A sync: p50; p99 | Nodes; other CPU; disk; stolen; idle | Why the last were last |
+|---|---|---|---|---|---|
+| 40,000 in 60 s | 60 s | 30, 54, 60 s | 109; 1,696 ms | 14; 9; 2; 17; 59% | The cold start: all of the slowest 1% arrived in the first 4 s. From 5 s on the p99 was 619 ms. Two servers lost about 60% to their hosts |
+| The same, with a zone cut off | 60 s | 30, 54, 60 s | 129; 2,316 ms | 13; 10; 2; 16; 61% | The fault: all of the slowest 1% arrived within 3 s of it. From 34 s on, the p99 was 529 to 730 ms |
+| 40,000 at once | 18.4 s, or 2,786 syncs/s between the quartiles | 10, 16, 18 s | 9.5; 16.6 s | 29; 14; 2; 14; 41% | They queued before their sync began, 94% of them at two servers. The price list's leader had 62% of all time in scans, and twice the median CPU |
+
+At once, a sync took 24 ms of the nodes' CPU and 67 packets. We infer that the scans of that leader limit the rate, because they hold the admitted syncs of all nodes while 41% of the cores are idle. The feed consumer read the first storm in 350 s.
+
+**This run failed its check, with 5 violations of promise 4 in 6,755,211 commits.** In each, a watermark was 5 to 26 ms below a commit that another machine had seen acknowledged "before the sync began".
+The checker orders events of two machines that are over 200 ms apart by their clocks. Directly afterwards, the clients' clocks differed by up to 426 ms, after two hours without NTP. All five syncs were of
+process 0, which probably ran on the machine with the fastest clock. So the clocks can explain all five, but **that is unconfirmed**: the histories were not kept, and cannot be checked again with a larger
+`--clock-uncertainty-millis`. The simulator should measure the clocks instead of assuming them. No other promise was violated, the audit of the tree and the inbox passed, and the two storms whose consumer we had stopped lack feed events.
+
 ## What stands in the way
 
 | Obstacle | Measurement |
@@ -66,7 +84,7 @@ Each node records the wall-clock time of its stages, and the script joins them w
 | A new leader's store is cold | After the cut, uploads took 0.4 s, and scans on the same shards up to 19 s for 20 to 30 s. The cause within the leader was not found |
 | At 50 syncs a second, most traffic is a fixed cost of 192 shards | Of 278 messages for each sync, 113 are clock readings, link probes and cluster reports. About 5 of 23 log entries are the sync's; the archive's rounds and the feed call every shard 4 times a second |
 | Young collections | 55 ms at the median, because the young generation is at least 30% of the heap |
-| One feed consumer reads 4,600 events a second | It needed 466 s for the 60 s storm, because each page waited for a round of the archive. `30004ba2` removes that wait |
+| One feed consumer reads 4,600 events a second | It needed 466 s for the 60 s storm, because each page waited for a round of the archive. Without that wait, the second run needed 350 s |
 | One command reads the log twice, and merges it | 280 of the restore's 786 s, for 65,691 segments with about 8 million transactions |
 | The importer plans in SQLite | 159 s of CPU for each GB, 37% of it in `PlanStore`. The nodes need 57 s for three replicas |
 
@@ -93,4 +111,4 @@ For the restore we also considered giving the nodes the source's location and cr
   Each shard now has its own queue with two pages in progress, and a repeated request joins the first.
 - We gave the device processes 12 GiB. After its first storm a device no longer shares its price list with the others, and in the fourth it held 3.5 MB. That looked like a
   collapse of the servers for a minute, until their CPU showed that they were idle.
-- Waiting for the feed would have added 7 minutes to each storm, so the consumer of the last two stopped with its storm.
+- Waiting for the feed would have added 7 minutes to each storm, so in both runs the consumer of the last two stopped with its storm.
