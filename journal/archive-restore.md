@@ -81,6 +81,8 @@ Each run destroys the cluster twice. Its orders only insert and add, so it shows
 | 2 | 10,060 | 30, 20 | 45 ms, 27 ms | 0 |
 | 3 | 9,520 | 11, 220 | 170 ms, 334 ms | 0 |
 
+With 96 devices on a busy machine, one run had 22,440 orders. Its two restores lacked 26 ms and 0 ms, 31 orders were resent, and none waited.
+
 The test first took the lag from the verdicts that syncs had returned, and measured 0 six times: an interrupted sync had not returned its verdicts. It now uses the claims.
 Its first complete run lost an import, which did not yet wait for the archive.
 

@@ -160,3 +160,13 @@ Counting all unclaimed work from the cut would need no receipt, but a rep's seco
 
 Seeds 361 and 375 of `RestoreScenario` had another cause. The server's retry has no device that lists the epochs, so for work of an epoch without a backup it scanned from the lowest cut, and met a stamp that the author had seen.
 A waiting verdict now stores its cut.
+
+## 35,000 further seeds
+
+At `9411072f`, 20,000 seeds of `ReorderScenario`, 10,000 of `ConflictScenario`, 3,000 of `RestoreScenario` and 2,000 of `ArchiveScenario` had four failures, and no silent difference in a tree.
+
+| Seed | Cause |
+|---|---|
+| reorder 31009179 | A merge waited for the move of a node that had left its survivor. An evaluation lists a written node under every parent that it has had. Fixed |
+| restore 31000456 and 31001346 | [A view that had a lost verdict](#a-view-that-had-a-lost-verdict). Fixed |
+| restore 31000349 | One second after a restore, the timeline lacked a correction of the backup's. The planner may have withdrawn it rightly. **Not diagnosed** |
