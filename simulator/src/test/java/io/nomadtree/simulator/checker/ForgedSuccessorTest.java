@@ -30,6 +30,7 @@ import static org.junit.jupiter.params.provider.Arguments.argumentSet;
 
 import com.google.protobuf.ByteString;
 import io.nomadtree.protocol.Claim;
+import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.Operation;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.simulator.checker.Scenario.Upload;
@@ -294,6 +295,26 @@ class ForgedSuccessorTest {
 
     // The set of the phone also fails its guard, at which the list may end.
     scenario.assertJudged(variant.equals("correct") || variant.equals("partialList"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"noWrite", "otherDevicesPin", "otherWrite", "commit"})
+  void endedPinExcusesOnlyTheMissingSuccessor(String variant) {
+    (variant.equals("otherDevicesPin") ? clerk : rep).recorder.allowError(ErrorCode.HISTORY_PRUNED);
+    Upload lost = rep.commit(add(ACME, "stock", 0));
+    Upload successor = commitSuccessor(set(ACME, "stock", 40), set(ACME, "phone", "2"));
+    Upload resend = rep.resend(lost);
+
+    switch (variant) {
+      case "otherWrite" -> resend.waitFor(successor.getOperation(1), 0);
+      case "commit" -> resend.commit();
+      default -> {
+        resend.verdict.addConflictingIndexes(0);
+        resend.reject(BASE_LOST, SUCCESSOR_CONFLICT);
+      }
+    }
+
+    scenario.assertJudged(variant.equals("noWrite"));
   }
 
   @Test
