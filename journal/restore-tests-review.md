@@ -30,7 +30,7 @@ These promises had no script of their own, and the product keeps each:
 | Promise | Now in |
 |---|---|
 | An order waits for the reopening of its merged node, and a pending `ensure` does not block it | `ReopenedNodeScriptTest` |
-| The server retries in an idle cluster, undoes no later edit, move or rename, and leaves work to a person after a second restore | `ServerRetryScriptTest` |
+| The server retries in an idle cluster, undoes no later edit, move or rename, and leaves work to a person after a second restore | `RetryTriggerScriptTest` |
 | Pruned history that could hold a successor conflicts | `PrunedSuccessorScriptTest` |
 | A successor is found behind 40 later versions. An order waits behind the delete of its first parent | `SuccessorScriptTest` |
 | A salvage keeps 1,500 orders, moves across shards, fallbacks, retries with redirects, prepared attempts, token endings and rules | `SalvagedWorkScriptTest` |

@@ -57,7 +57,7 @@ final class FullDiskTest extends FaultTestBase {
   private void restartOnFullDisk(int nodeId) {
     assertThatThrownBy(
             () -> {
-              // A start can succeed on space that it frees itself, but that space is soon used up.
+              // A start can succeed on space that it frees itself, which the next fill takes.
               for (int startCount = 0; startCount < MAX_START_COUNT; startCount++) {
                 cluster.killNode(nodeId);
                 fillFileSystem(getFillerFile(nodeId));
