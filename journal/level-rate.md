@@ -40,6 +40,34 @@ new record. When the queue of evictions overflowed, loads needed a seek through 
 In a third run, of 360 s at a load of over 100, the seeks were gone. The gets that replace them took 1.0 ms of a sync at first and 2.0 ms at the end, and compaction 2.0 and 4.8 ms.
 Its intervals had 11 to 23 ms for each sync, and the last third had 98% of the first third's rate. The last profile had a merge of all runs.
 
+## On an idle machine
+
+One run of 240 s at `7eed5dca`, with the archive, 12 cores for the nodes and a retention of 120 s, kept **72%**. The busy machine's 94% and 98% were therefore no evidence.
+
+| End of the interval, s | 20 | 40 | 60 | 80 | 100 | 120 | 140 | 160 | 180 | 200 | 220 | 240 |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| Syncs/s | 900 | 1,096 | 1,128 | 1,082 | 714 | 603 | 830 | 934 | 933 | 711 | 525 | 857 |
+| CPU ms for each | 12.9 | 9.5 | 10.0 | 10.4 | 15.6 | 16.2 | 12.2 | 11.6 | 11.2 | 15.0 | 18.8 | 10.5 |
+
+The stored bytes fell after each of the two dips, so those are probably merges of all runs, with zstd, on all replicas at once. The first third had none. Between the dips the rate still fell by a seventh.
+That run had no profile. Two runs of `measure-cold-data 1000` behind it, one with reassigned accounts, reached their time limit before they printed figures.
+
+`bench/time-features 50000` ran there three times each, alternating with release 0.3.0. The median of the 51 rows' ratios was 1.03, but 14 rows were over 20% slower. **Their causes were not examined.**
+
+| Row, median ms | 0.3.0 | `7eed5dca` |
+|---|---|---|
+| delete: upload | 55 | 1,264 |
+| history: 5000 versions | 389 | 3,058 |
+| JSON: delete the subtree | 1,342 | 2,997 |
+| diff: one node changed | 12.4 | 19.7 |
+| move out of the scope: upload | 45 | 71 |
+| inbox: 500 refusals | 145 | 212 |
+| JSON: set one field | 21 | 31 |
+| `nomadtree --version` | 540 | 739 |
+| snapshot read; before the repricing | 651; 429 | 861; 574 |
+| JSON: insert every node; read the subtree | 1,414; 808 | 1,825; 981 |
+| move within the scope: upload; author's sync | 47; 34 | 59; 43 |
+
 ## Other costs
 
 | Change | Reason |
