@@ -130,8 +130,7 @@ function MonthlyTotal() {
   const { count, total } = useLiveQuery((reader) => sumMonth(reader, month), [month]);
   return (
     <p class="monthly-total">
-      This month: <b>{formatMoney(total)}</b> in {count}{" "}
-      {count === 1 ? "order" : "orders"}
+      This month: <b>{formatMoney(total)}</b> in {count} {count === 1 ? "order" : "orders"}
     </p>
   );
 }
