@@ -46,6 +46,26 @@ install_postgres() {
   export POSTGRES_BIN=$1/postgres/bin
 }
 
+# Starts an empty PostgreSQL server in work_directory on POSTGRES_PORT, until the script exits, and
+# sets database_url. The arguments are options of the server.
+start_postgres() {
+  local port=${POSTGRES_PORT:-5439}
+  install_postgres "$work_directory"
+  install -d -m 777 "$work_directory/database"
+  run_postgres_command initdb -U mirror -A trust -E UTF8 --locale=C
+  trap 'run_postgres_command pg_ctl stop -m immediate; rm -rf "$work_directory"' EXIT
+  run_postgres_command pg_ctl start -w -l log -o "-h 127.0.0.1 -p $port -k '' $*"
+  # shellcheck disable=SC2034 # The calling script reads it.
+  database_url=postgresql://mirror@127.0.0.1:$port/postgres
+}
+
+run_postgres_command() {
+  local prefix=()
+  # PostgreSQL does not run as root.
+  [[ $(id -u) != 0 ]] || prefix=(runuser -u "${SERVER_USER:-nobody}" --)
+  (cd "$work_directory/database" && "${prefix[@]}" "$POSTGRES_BIN/$1" -D data "${@:2}" >/dev/null)
+}
+
 # Prints the cores that this process may use, one a line.
 list_cores() {
   local range

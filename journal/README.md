@@ -71,6 +71,7 @@ the [manual](../README.md#documentation) describes today's. [bugs/](bugs) has th
 - [Records, heads and segments](heads-and-segments.md)
 - [Stored bytes](stored-bytes.md)
 - [Keeping the rate level, and cold reads](level-rate.md)
+- [Features that had become slower than in 0.3.0](slower-features.md)
 - [Indexes on the server](server-indexes.md)
 
 ## Downloads and the back office
@@ -81,6 +82,8 @@ the [manual](../README.md#documentation) describes today's. [bugs/](bugs) has th
 - [The download of a territory](territory-downloads.md)
 - [Downloads that are copied from stored bytes](copied-downloads.md)
 - [The calls to the root and the price list](hot-leaders.md)
+- [Which commits a download waits for](read-gate.md)
+- [Why the scans of one partition queued for seconds](scan-queues.md)
 - [Scopes that are named by a digest](named-scopes.md)
 - [Shared download pages](shared-pages.md)
 - [Live updates: shards publish changed paths, nodes match them](live-updates.md)
@@ -120,6 +123,7 @@ the [manual](../README.md#documentation) describes today's. [bugs/](bugs) has th
 - [Admission: bound parsed objects, not only bytes](request-admission.md)
 - [The memory of reads and of chains](read-memory.md)
 - [Congestion collapse, and slow readers](congestion-collapse.md)
+- [What stands between a sync and 4 ms](sync-cpu-limits.md)
 - [The CPU of HTTP and TLS](http-and-tls.md)
 - [The Java work of one sync](request-cpu.md)
 - [Platform speed: storage, log, threads and JVM](platform-speed.md)
@@ -137,6 +141,7 @@ the [manual](../README.md#documentation) describes today's. [bugs/](bugs) has th
 - [Cheaper load generators](load-generators.md)
 - [What the corrections of 0.3.0 cost the morning sync](correction-costs.md)
 - [The commits behind the published figures](measured-commits.md)
+- [Figures of earlier builds](earlier-figures.md)
 - [Runs on busy machines](runs-on-busy-machines.md)
 - [A checked soak, and runs for other leads](soak-verdict.md)
 
@@ -151,10 +156,13 @@ the [manual](../README.md#documentation) describes today's. [bugs/](bugs) has th
 - [A model's review of the checker, the boundaries and the changed tests of 0.4.0](checker-review-0.4.0.md)
 - [A model's review of the checker's erasures, parts and epochs, and of the changed tests](checker-review-erasures.md)
 - [Checks of the promises on real processes](promise-review.md)
+- [The check of release 0.4.0](release-check-0.4.0.md)
 - [The scripts of old bugs after the redesign of restores](promise-review-0.4.0.md)
 - [A model's review of the tests and scripts that the redesign of restores changed](restore-tests-review.md)
 - [A model's review of the witnesses and the copied bytes](witness-review.md)
 - [A model's review of validation](validation-review.md)
+- [A model's review of the last changes of 0.4.0](last-changes-review-0.4.0.md)
 - [Code review](code-review.md)
 - [Review of the release against its promises](release-review.md)
+- [The office's features, from the packages](package-checks.md)
 - [What the checks of 0.2.0 did not cover, and what they cover now](verification-gaps.md)

@@ -71,7 +71,7 @@ The sum omits the queue's part of the last row, garbage collection, and the log 
 
 ## Against release 0.3.0
 
-[Performance](../docs/reference/performance.md#the-cost-of-a-sync) has the command: `saturation.json` with TLS, rules, 15,000 devices and a warm-up of 45 s.
+[Performance](earlier-figures.md#the-cost-of-a-sync) has the command: `saturation.json` with TLS, rules, 15,000 devices and a warm-up of 45 s.
 The virtual machine had 32 AMD EPYC cores and 128 GB, and ran nothing else. The nodes shared 12 cores. Release 0.3.0 is `6f69a246`, without a backup.
 The runs are in their order, and all had 0 violations.
 
@@ -124,3 +124,18 @@ Three alternating runs at fb63b677 on an idle machine, without TLS or rules, and
 
 It adds 4.3% by the medians and 8.2% by the means, and the runs without it differ by 15%. So the goal of 5% is not shown. Its own stacks are 1.9% of the samples, without the flushes and
 garbage collection that it causes.
+
+## Paired runs
+
+Sequential runs differ by a quarter, which hides 5%. So at `c0070489`, two clusters ran `bench/measure-sync --rate 400` at the same time, each with 9 cores for the nodes and 7 for the devices.
+
+| Pair | The archive's half of the machine | CPU ms for each sync: with; without | p99 ms | Allocated MB | Disk writes, KB |
+|---|---|---|---|---|---|
+| 1 | Second | No result | | | |
+| 2 | First | 9.60; 9.18 | 44.7; 43.5 | 2.09; 1.96 | 1,440; 1,406 |
+| 3 | Second | 9.19; 9.23 | 48.2; 47.2 | 2.10; 1.96 | 1,494; 1,455 |
+
+The host was contended in the first pair, and a timeout of 200 s ended both runs during their checks. The others had 0 violations. Their mean difference is 2.1%, within the budget, but two pairs do not bound it.
+
+A fourth pair with TLS and rules, at `5ce92489` on the idle development machine, had 9.55 ms with the archive and 9.38 ms without it, or 1.8%. Three earlier runs of `82f1f329`, one after the other on a contended host,
+had 9.66, 7.11 and 9.10 ms with it and 6.09, 6.14 and 8.41 without. Equal runs differed by over a third there, which is why the pairs run at the same time.

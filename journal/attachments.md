@@ -66,7 +66,7 @@ The bodies of attachments now have a sixteenth of that memory, and none is accep
 
 ## Measurements
 
-[Performance](../docs/reference/performance.md#attachments) has the times of each interface, from the packages, with the TypeScript store as it was before SQLite. The trials below ran on a busy machine
+[Performance](earlier-figures.md#attachments) has the times of each interface, from the packages, with the TypeScript store as it was before SQLite. The trials below ran on a busy machine
 with three nodes, and prove no gain. Each download was compared with its file.
 
 | Trial | Result |

@@ -103,3 +103,36 @@ reader now takes what is archived, and otherwise waits for an ordinary round. Un
 
 The consumer added 5.4 to 6.9 ms before, which includes the benchmark's last wait. Afterwards the differences were 1.4, −1.8 and 2.9 ms, so the host's contention exceeds what is
 measured. **These runs show no gain for a sync without a consumer**, and do not exclude a loss: the devices' CPU rose less than the nodes' in the two slow runs.
+
+## Rounds, slices and copies
+
+Beside a storm of 500 syncs a second on 12 busy cores, a page of 8,900 events, which is 0.34 s of commits, took 0.25 to 1.1 s until its first byte. Its thread ran for
+about 0.12 s of that. The rest was eight rounds in sequence: the archive's gate, the lists, the load, up to three for headers, and two that look for an erased name in `path`.
+The first guess had been the archive's gate. A reader that is behind waits 0 to 44 ms there.
+
+| Change | By itself |
+|---|---|
+| The archive and the feed share a fence, which remembers what it has closed | No round of a page of archived verdicts waits for a running attempt. Before, the lists and the load each waited for the slowest attempt of any shard. Shown by a script, and not timed |
+| A list has at least a shard's first four chunks | With 192 shards, a page of 2,000 asked each shard for 24 keys, and one upload has 53. So every shard with a part of the page cut it short. In the simulation, a page of 32 uploads on 12 nodes took 236 calls, and now takes 205, with one round of lists |
+| Up to four slices, and no copy of the text before the socket's | A replay of 212,372 stored events waited 3.4 s in all for first bytes, and then 2.3 to 3.3 s, on a busy machine. The replies have the same hash. Beside the idle cluster after a storm, a page takes 55 to 100 ms |
+
+The first two can explain the 4,600 events a second on 48 servers, but that size did not run again.
+
+Four slices for each request would let a consumer that catches up take all of a small node, so a request gets at most half of the cores, and one while syncs wait for a core.
+
+### What is left of the CPU
+
+The target of 1 ms for each sync is **missed**. In one profile of `bench/measure-sync --indexes --feed` on busy cores, the feed's code took 1.46 ms, against 1.60 ms in the profile above.
+The slices save no CPU. That run allocated 3.35 MB for each sync, and earlier runs with only the indexes 2.27 MB, so the consumer adds 1.1 MB in place of 1.6.
+
+| Part | ms |
+|---|---|
+| Writing 83 KB of JSON | 0.38 |
+| The shards seek, read and decompress their chunks, for the lists and for the load | 0.27 |
+| Decoding the transactions and verdicts | 0.28 |
+| Headers, on the shards and on the node | 0.21 |
+| Paths | 0.16 |
+| The rest | 0.16 |
+
+No method has over 3% of the replay's profile. Removing a third needs a smaller reply, which changes the API: an event has about 600 bytes before its first effect,
+and each effect repeats its whole path. The other way is to store the paths with the commit, which every sync would pay for, with or without a consumer.

@@ -29,7 +29,7 @@ machines. The nodes served 25 to 30 s of syncs on another tree first.
 
 The other rows used 96 connections. The ratios of the medians are 1.33, 1.11 and, against the release, 1.50. `8f5833f` was not run again.
 
-Against PostgreSQL, `7dbfd1b8` gave 2.66 in the steady workload ([every run](../docs/reference/performance.md#steady-workload)). PostgreSQL was not bound by
+Against PostgreSQL, `7dbfd1b8` gave 2.66 in the steady workload ([every run](earlier-figures.md#steady-workload)). PostgreSQL was not bound by
 its CPU there, and the ratio of the CPU for each sync was 1.71, close to the storm's 1.76. We take that for the real figure.
 
 ## Each stage beside the spike

@@ -41,9 +41,62 @@ The leader must now also have missed a ping.
 A restarted follower's first syncs took up to 0.68 s, so it now opens its port only after 300 sample syncs. The warm-up ended only when a rate over 10 s showed real uploads, and
 competed with a backlog until then. It now ends after 100 uploads. Neither gain was measured. The AOT cache was [tried before](jvm-warm-up.md#starting-without-a-warm-up), and not again.
 
-## Measurements
+## Cold nodes and uneven takeovers
 
-[Performance](../docs/reference/performance.md#faults-and-heavy-neighbors) has the current figures, of commit 8f532d85. Most targets are missed. All figures here are single runs on an idle
+Flight recordings of the drills, with the stages of each sync in steps of 150 ms, showed these causes. No change was measured alone.
+
+| Finding | Evidence | Change |
+|---|---|---|
+| Devices return to yesterday's home node, so a restarted node served a third of the storm, cold | Its warm-up reached 108 samples in 26 s on two contended cores. After the next node's stop, syncs waited for 35 s | It refuses each subject once, and campaigns last |
+| The first real failover discards compiled code | 60 deoptimizations on each node in 3 s, against 15 otherwise; 180 on a node that had only run samples | The scratch nodes restart in turn. A later recording still had about 100 on each node, after a warm-up of only 25 s |
+| A node that takes over has no prices, and the price list's new leader no pages of them | `SourceReader` had 23% of that leader's samples, and uploads waited 100 to 250 ms for 2 s | The leader reads 20 pages a second. Cached ones are not limited |
+| A new leader preloads all heads | 16% of a node's samples in the first 1.5 s | 640 heads a second while the shard is written |
+| One node won all elections | In both pauses of a run, one survivor led four of six shards. We infer that a collection's pause makes a follower the standby in all groups | The winner passes a group to its deputy before it serves. In the next run, both pauses ended with three shards on each node |
+| All devices of a failed node went to the next URL | Reading the code | Half of them go down the list |
+
+| Way to keep devices from a cold node | Judgment |
+|---|---|
+| A closed port for the whole warm-up | The cheapest for devices, but for 90 s the node has no status and no metrics, and fails liveness probes |
+| Refusing all syncs | It locks out a device with one URL |
+| A header that says that the device has other URLs | It needs both SDKs, and does nothing for released ones |
+| **Refusing each subject once (chosen)** | A handshake and 20 to 40 ms for each device of that node |
+
+Making the deputy the follower that is no standby would need no second election. It was not built: the standby follows the acks, and a preference would make the two change roles with each batch.
+
+In `FailoverStormScriptTest`, where no work takes time, the slowest sync of six kills or stops fell from 505 to 260 virtual ms once blocked reads asked the coordinators about their attempts.
+The rest is the read ceiling. At a pause it was 440 to 595 ms.
+
+The next runs had TLS, rules and the archive, three nodes of 3 cores, and a first warm-up of 25 s. Two drills ran side by side on an idle machine of 32 cores, so the devices had only 5 to 9.
+The rates are 70% of the saturated ones of commit 8f532d85; that of two regions is an estimate. All runs passed the checker. Times are in ms, and each figure is one run.
+
+| Drill | Syncs/s | Without the last two changes | With them | Goal |
+|---|---|---|---|---|
+| Rolling restart: the slowest at the takeover; until the second node has restarted | 466 | 615; 532 | | 500: missed. It was 9,647 with a warm-up of 25 s, so the drill has changed too |
+| Paused leader, slowest | 466 | 1,543 | 1,759, with a recording | 1,000: missed |
+| Flapping leader, slowest | 466 | 2,441 | 1,391, with a recording | 1,000: missed |
+| Repricing, p99 | 554 | 1,251 | 2,727, with a recording | Twice 77: missed |
+| 80 ms between regions: p50; p99 | 250 | | 292, 304, 325; 577, 608, 609 | 400; 1,000: met in three runs |
+| A lost region: the slowest in 5 s; p50 and p99 afterwards, against a p99 of 235 before | 280 | | 1,580; 169 and 922 | |
+| 5,000 new tablets: the others' p99; the slowest tablet | 554 | | 1,141; 61,818 | Twice 122: missed |
+| Restart of all: first reply; 80% of the rate | 554 | | 10,900; 32,000 | 10,000: missed |
+
+The takeover came in the ramp's last second. The host was contended during the last three rows and the last two runs between regions.
+
+**Seven cores are too few for the devices.** In the recording of the pause, the servers had worked off their queues 1.8 s after the fault, and then answered in 30 to 50 ms. Yet devices that arrived
+in the next three seconds waited up to 1.4 s, of which the SDK's wait for the paused node's handshake explains 0.55 s. So the rows with a fault or a burst overstate the waits. The drills now have whole warm-ups too.
+
+**What stands in the way.**
+
+| Miss | Measurement | What it would take |
+|---|---|---|
+| A pause | The election ends after 0.5 s. For the next 1.2 s the two nodes served about 470 syncs/s, no more than the arrivals, while their compilers were busy | Whole warm-ups, which are not measured. A device waits 0.55 s for a paused node's handshake, also after the failover |
+| The repricing | Downloads waited 0.45 s on average at the read gate, while one thread evaluated and applied 100,000 writes. The summary, its page and a collection of 123 ms took about as long again. The goal allows about 0.25 s in all | A commit that becomes visible only after it is applied and summarized. Its timestamp would have to lie ahead without advancing the shards' clocks |
+| A restart of all nodes | 5.7 s until all shards lead, and 5 s more until the first reply. Each node started its scratch nodes in those 5 s, which it now delays. The gain is not measured | [Compiled code in the JDK's cache](jvm-warm-up.md#starting-without-a-warm-up). An empty node's start takes 7.5 CPU seconds on a busy machine, 3 of them on the main thread. The class cache was not measured again |
+| New tablets | Not profiled. The others' waits were long only during the 5 s of arrivals | A run with enough cores for the devices |
+
+## Earlier measurements
+
+These are of commit 8f532d85. All figures here are single runs on an idle
 machine of 32 cores, with other changes between the commits, so they show no gain of one change by itself.
 
 | Finding | Evidence | Change |
@@ -58,21 +111,15 @@ machine of 32 cores, with other changes between the commits, so they show no gai
 The devices' four cores had no idle time at all. With twenty, the slowest sync at a kill fell from 3.0 to 1.0 s, and with seven the saturated rate of three smaller nodes was 792 instead of 421.
 The 421 also had a contended host. The drills now print the devices' CPU.
 
-**What stands in the way.**
-
-| Miss | Cause | What it would take |
-|---|---|---|
-| A kill, a pause or a stop costs 0.7 to 1.3 s | A follower has no caches. Every sync scans the price list, whose new leader needs 0.25 to 0.4 s on one thread to summarize its changes (`NetChanges`). A pause adds 0.5 s of detection. The backlog then drains at 30% of the capacity | Followers that keep the summary and the pages of the few partitions that all devices read |
-| The second step of a rolling restart, 9.6 s | We infer that it is the JIT compiler: the drill limits the warm-up to 25 s, which gave about 3,000 of 20,000 sample syncs, and that node then takes half of the load | A run with whole warm-ups, which needs a storm of about 5 minutes |
-| A restart of all nodes, 16 s | About 5 s until the nodes lead. In the next 12 s, all cores were busy, and the compilers had 37% of them | [Compiled code in the JDK's cache](jvm-warm-up.md#starting-without-a-warm-up) |
-| Two of twelve nodes stop 99% of the syncs | The log shows prepares that are blocked by attempts in doubt, and scans that time out behind them, on all shards. The dead shards had been coordinating orders, whose locks on the warehouses remain | A decision that survives its coordinator's shard, or a download that can leave out a partition |
-| Large merges and the repricing | Not profiled. Downloads of a partition wait for a prepared commit in it | A shorter time between the prepare and the finish |
+A kill, a pause or a stop then cost 0.7 to 1.3 s, of which the price list's new leader needed 0.25 to 0.4 s to summarize its changes. Two of twelve nodes stopped 99% of the syncs, behind the locks of attempts in doubt.
 
 The drill of the new tablets failed for lack of heap in the simulator, and was not repeated after that was raised. No saturated hour was run.
 The drill of the lost region passed its check once, at 150 syncs/s and a load average of 130. Its waits were 40 s before the fault, and it had nine changes of leader where the fault explains three.
 
 **The rolling upgrade.** `bench/check-rolling-upgrade` passed once, with 7,500 devices at 50 syncs/s and 0 violations. The machine was overloaded, so its waits of up to 37 s say nothing, and the last restart
-ended after the storm. With a second build that writes its formats at once, syncs stalled for minutes and the drill did not end within 10; the logs were not examined.
+ended after the storm. With a second build that writes its formats at once, the drill first waited for ever for a healthy cluster. It now fails at the second restart,
+and names the old node that halted at a message that it could not parse. A second run of the upgrade itself, at a load average of 130, failed after the finalization: one node had read no message
+of the new format. The storm had ended by then, which probably explains it, and the drill now says so. It has not been repeated on an idle machine.
 
 Earlier runs with TLS, rules and the archive, on nine cores of a shared machine:
 

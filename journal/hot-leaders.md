@@ -7,7 +7,7 @@ mean number of calls. The goal was 1.5 times, and no such call. **It is missed: 
 
 ## What the calls cost
 
-In [that run](../docs/reference/performance.md#scaling-out), the busiest node used 1.37 times the mean CPU at 2,424 syncs/s and 14.2 ms for each. If all of that excess is due to these calls, a
+In [that run](earlier-figures.md#scaling-out), the busiest node used 1.37 times the mean CPU at 2,424 syncs/s and 14.2 ms for each. If all of that excess is due to these calls, a
 sync costs the node 0.22 ms. That is an upper bound: with `spread` placement the calls were 2.58 times the mean, and the CPU still 1.24 times.
 
 By arithmetic, 400,000 devices in ten minutes then take 0.15 cores of that node, and a node with four cores and no other work serves 18,000 syncs/s.
@@ -62,3 +62,17 @@ Medians of 201 syncs in the simulation, with 80 ms between the nodes and the pri
 | Beside 12 devices that sell the same product | 341 ms | 295 ms |
 
 **Wrong guess:** a probe would do. It gave 339 ms for the first row, because the scan still waited for its ceiling to be logged. A shared probe is worse: it can first wait for the one in flight.
+
+## Batches for a slow leader
+
+In a saturated run on 48 servers, the root's shard had 64% of all time in scans, about 430 ms for each, and the price list's 14%. The scans were 5% of that leader's CPU samples, and none of the root's checks had read the tree.
+So answering them from a cache on each node would gain nothing while the call remains. Its machine had an ordinary share of the commits, and two packets for every sync of the cluster on top.
+
+| Option | Outcome |
+|---|---|
+| Leases on the top directories replace the root's call, and a change of one commits on all shards | Exact, but not built. Each delete or rename below the root would wait for any dead shard, and the price list's leader gets as many calls |
+| Leases on the prices, and one shared probe during the uploads | Each repricing would wait for a lease. At 50 syncs/s on a node it saves only half of the calls |
+| **A node has two messages of identical scans in flight, and the further scans share the next** | Built. Each scan keeps its own watermarks and answer, so the argument for promise 4 is unchanged |
+
+With a round trip of L, a node sends at most 2 / L messages a second: 5 instead of 50 at the 430 ms above. At 14 syncs/s and 10 ms, about one sync in a hundred waits for a message.
+In `SyncMessageScriptTest`, 20 concurrent syncs send 3 messages to a slow leader instead of 20. **The gain in throughput was not measured.**

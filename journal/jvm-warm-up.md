@@ -156,3 +156,28 @@ samples are in code of the interpreter or C1. One run of each option on a busy m
 | `PerMethodTrapLimit=0` and `PerBytecodeTrapLimit=0` | 5.1; 0.8 | 5.9 |
 
 Without speculation the compiler saves about 8 CPU seconds once, and the workers lose about 0.5 ms on every sync. That is a loss beyond 16,000 syncs, so the defaults stay.
+
+## Samples with production settings
+
+The log of compilations showed that a storm compiled the rules, the sources of copies and the archive for the first time, and discarded the guards that had never met them. The samples had no rules,
+no archive and no observed values. They now have all three, and also resends, changed scopes, sold-out stock and amendments, and most go to their home node.
+
+With `bench/measure-sync --devices 15000 --warm-up-seconds 45` on a busy machine, the compiler took 0.91 ms for each sync before, in one run, and 4.8 ms in the storm's first tenth. In six runs afterwards
+it took 0.54 to 0.70 and once 0.98, and 1.3 to 1.7 and once 3.1 in the first tenth. A sample costs more, so a slow machine completes fewer within a limit.
+About 350 methods of a node are still compiled in a storm, two thirds of them for the first time.
+
+## Pauses below saturation
+
+On 100 servers that were 76% idle, a young collection took 66 ms at the median, and a sync's p99 was 132 ms. Does a smaller young generation shorten the pauses and the tail at such a load?
+A busy machine's scheduling delays are longer than the pauses, so this needs separate machines.
+
+Three clusters of three servers with 4 cores and a heap of 6 GiB each took 10,000 syncs in 150 s, at the same time. Each row is one run, with the ranges over its servers.
+
+| Options | Pauses of a server | Median ms | Longest | Sum | A sync's p50; p99 |
+|---|---|---|---|---|---|
+| The default | 4 to 6 | 36 to 45 | 45 to 82 | 161 to 242 | 35; 139 |
+| `-XX:G1NewSizePercent=5 -XX:MaxGCPauseMillis=15` | 10 to 15 | 12 to 14 | 15 to 18 | 140 to 189 | 29; 143 |
+| … and `-XX:MaxTenuringThreshold=1` | 11 to 13 | 12 to 14 | 16 to 18 | 135 to 162 | 33; 61 |
+
+So below saturation a pause does grow with the young generation, probably by the cache entries that were added since the last one, and the sum stays the same. **No gain in the p99 is shown:**
+two runs had stalls of over 0.6 s that were no pauses, and a sync on three servers meets few pauses. The default stays, because it was chosen at saturation. The sizing guide names the second row for large heaps.

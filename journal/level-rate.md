@@ -52,7 +52,7 @@ One run of 240 s at `7eed5dca`, with the archive, 12 cores for the nodes and a r
 The stored bytes fell after each of the two dips, so those are probably merges of all runs, with zstd, on all replicas at once. The first third had none. Between the dips the rate still fell by a seventh.
 That run had no profile. Two runs of `measure-cold-data 1000` behind it, one with reassigned accounts, reached their time limit before they printed figures.
 
-`bench/time-features 50000` ran there three times each, alternating with release 0.3.0. The median of the 51 rows' ratios was 1.03, but 14 rows were over 20% slower. **Their causes were not examined.**
+`bench/time-features 50000` ran there three times each, alternating with release 0.3.0. The median of the 51 rows' ratios was 1.03, but 14 rows were over 20% slower. [Another entry](slower-features.md) has their causes.
 
 | Row, median ms | 0.3.0 | `7eed5dca` |
 |---|---|---|
@@ -67,6 +67,44 @@ That run had no profile. Two runs of `measure-cold-data 1000` behind it, one wit
 | snapshot read; before the repricing | 651; 429 | 861; 574 |
 | JSON: insert every node; read the subtree | 1,414; 808 | 1,825; 981 |
 | move within the scope: upload; author's sync | 47; 34 | 59; 43 |
+
+## Merges of all runs stopped the writes
+
+A profiled run of 220 s, on 9 cores of a busy machine, had dips to 489 and 554 syncs/s from about 700. RocksDB's log showed a merge of all runs in each, of 22 to 37 s. Such merges took 26 of a store's 45 s of compaction.
+During one of them the store reached 33 runs, at which flushes wait. That has two causes, and both grow with the store:
+
+- The 12 to 22 inputs of the merge counted toward the limit of 32. The newer runs then had too little room to reach a merge of twelve.
+- The stores of a node grow alike, so they merge all runs at the same time. On 4 cores, three such merges took all threads.
+
+No run of a few minutes shows that, so a model did. It ingests 3,600 small files into each of three RocksDB databases, about an hour's flushes. It delays each merge by its input bytes, at the ratio of speeds in that log. One run each:
+
+| Rule | Cores | Flush periods without writes; the longest stall | Mean runs in the last sixth; maximum | Bytes rewritten for each flushed one |
+|---|---|---|---|---|
+| Before | 12 | 629; 448 | 16; 33 | 4.3 |
+| Before | 4 | 921; 345 | 16; 33 | 3.8 |
+| **The inputs of running merges do not count, and merges into the oldest run have a pool of one thread** | 12 | 1; 1 | 24; 53 | 3.8 |
+| The same | 4 | 0; 0 | 22; 50 | 3.7 |
+
+A period was about 0.85 s, so the writes would have stopped for six minutes. The two changes were not measured separately. The price is more runs while a long merge lasts. The filters of about twelve runs were 4% of the profile.
+
+One run of 360 s at `49ed8fc2`, on an idle machine as above, kept **99.7%** in its last third, and passed the check. The code before the change did not run beside it.
+
+| End of the interval, s | 20 | 40 | 60 | 80 | 100 | 120 | 140 | 160 | 180 | 200 | 220 | 240 | 260 | 280 | 300 | 320 | 340 | 360 |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| Syncs/s | 895 | 859 | 911 | 831 | 886 | 698 | 628 | 861 | 831 | 855 | 696 | 658 | 938 | 954 | 1,036 | 733 | 707 | 698 |
+| CPU ms for each | 12.7 | 12.8 | 12.4 | 13.8 | 12.8 | 16.5 | 14.7 | 13.1 | 13.4 | 12.7 | 13.9 | 15.2 | 11.1 | 10.3 | 11.0 | 13.3 | 13.7 | 11.9 |
+
+**The rate still swings,** from 628 to 1,036, and the ratio depends on where the dips fall. The first third was also slower than in the run that kept 72%, at 847 against 1,041 for that run's first minute, so the ratio proves no gain.
+In most dips the p99 was 0.6 to 1.4 s and the nodes used 8 to 10 of their 12 cores. That suggests a wait for the one disk of all three nodes, which was not measured.
+
+| Not built | Reason, from the first profile |
+|---|---|
+| A rate limit for compaction | A limit that lets the small merges keep up is twice the speed of one large merge, so it would not slow that |
+| A low priority for the thread | An erasure's merge runs there too, and would starve on a busy node |
+| Blocks of 4 or 8 KiB | Gets were a quarter of the samples, and half of that is loading a block. But a territory's heads would need two to four times the cold reads |
+
+**Wrong guess:** that heads and segments make a sync dearer as accounts grow. One node with an eighth of the accounts ran for 900 s, to 145 orders for each account, as after 19 minutes at full size.
+Without compaction, a sync took 12.1 ms in the first fifth and 11.6 ms in the last. Only folds and pruning grew, from 1.5 to 1.8 ms. The machine was busy, and the check of that run's answers was not awaited.
 
 ## Other costs
 
@@ -90,6 +128,17 @@ The disk's own counter includes other programs, so `measure-cold-data` now count
 More territories alone also lower the count, so the two rows do not isolate the folds. In the second, the calls to RocksDB took 2.8 ms of a sync, or 0.3 ms for each block on that virtual
 disk. Heads were a third of them, recent records a quarter, and links, the price list and the device's record a fifth. Stages that read nothing were about 17% slower than in the warm storm, which is the machine's noise.
 
+Later runs, also one each on a busy machine, with 4 imports and no violation:
+
+| | Territories | Bytes of an account | Caches, MiB | Blocks for a cold sync | CPU ms: cold; warm | Stored for each CSV byte |
+|---|---|---|---|---|---|---|
+| A fifth of the accounts reassigned | 500 | 150 KB | 178 | 18.0 | 23.0; 17.8 | 0.421 |
+| None reassigned | 500 | 150 KB | 178 | 9.8 | 20.5; not valid | 0.426 |
+| A small fleet | 60 | 150 KB | 128 | 19.0 | 30.0; 17.0 | 0.433 |
+| That with ten times the history (`ACCOUNT_BYTES`) | 60 | 1.5 MB | 214 | 18.3 | 23.5; 15.0 | 0.381 |
+
+The second row's warm storm read 12 blocks for each sync instead of about one, probably for a compaction. The CPU of 60 syncs is too noisy to compare. No change explains why the stored bytes are below 0.467. In the first row's profile, gets took 3.3 ms more than in the warm storm, of which the kernel had 0.7 ms and decompression 0.5 ms.
+
 ## Not built
 
 | Idea | Finding |
@@ -100,3 +149,23 @@ disk. Heads were a third of them, recent records a quarter, and links, the price
 
 The storage share of a warm sync was to be halved, and **was not**. In one busy-machine profile of `measure-sync` before and one after, applying took 0.85 ms both times, flushes 0.55 and 0.76 ms,
 and folds 0.21 and 0.27 ms, of 6.8 and 7.2 ms. Neither window had heads or a compaction, so it could not show the changes above.
+
+## An hour on separate machines
+
+Does the saturated rate stay level for an hour? The development machine's disk cannot hold three replicas for that long, so it runs on three servers and a client.
+
+It ran once, with commit `61f7ceb7`, which had the flushes that are withdrawn below, so it is **not the released code**. Each node was pinned to one core, because a higher rate would have filled its 24 GB.
+They had three shards, TLS, 256 MiB of caches, a retention of 120 s and no archive, and served 96 connections.
+
+| Minutes | 1 to 10 | 11 to 20 | 21 to 30 | 31 to 40 | 41 to 50 | 51 to 60 |
+|---|---|---|---|---|---|---|
+| Syncs/s | 182 | 139 | 137 | 133 | 110 | 110 |
+| Stored MiB at the end | 2,758 | 3,549 | 4,271 | 4,499 | 5,484 | 5,774 |
+
+The last five minutes had 118 syncs/s and the first five 180, which is **66%, and misses the goal of 95%**. Single minutes ranged from 74 to 233, and the slowest of 488,014 syncs took 4.1 s, so no write stalled for long.
+The cause of the fall was not profiled. **The check of the answers has no result:** it had not ended when the machines had to be released.
+
+## The flushes during a merge are withdrawn
+
+With them, `LibraryFaultTest` found 73 files in a store whose compaction hung, against its limit of 48: the inputs of running merges no longer counted. That bound protects reads, and the gain existed only in a model,
+so the change is now [an experiment](../experiments/flushes-during-merges/README.md). A merge of all runs can therefore still stop a saturated store's writes. Builds from `7f589ee8` to `c0070489` had it.

@@ -62,7 +62,7 @@ A first version divided the nodes' CPU by the replies that the coordinator had s
 
 ## Results on separate machines
 
-[Performance](../docs/reference/performance.md#scaling-out) has the figures, of commit `75bc951a`. The runs had no archive, because the machines share no directory.
+[Performance](earlier-figures.md#scaling-out) has the figures, of commit `75bc951a`. The runs had no archive, because the machines share no directory.
 
 **The first bottleneck** is the start of a storm. Each cold node loaded the whole price list from one leader, and 12 or 24 nodes completed about 10 syncs/s for 20 s. Commit
 `f8e2bc9c` lets that leader answer all nodes with the same pages; the runs were not repeated. After the start, each sync of the 400,000 made about one scan of the root's shard
@@ -91,3 +91,55 @@ Starved nodes make their own load worse: each sync there came with 641 calls for
 
 On such a machine, 1,024 shards started on 12 heaps of 512 MB in 25 s, with 165 MB live on the fullest, and passed the check of 1,000 syncs. With the archive, a sync there took 110 packets against 62 with 48 shards,
 and one `/v1/transact` 1,035 calls, because its reply waits for a round over all shards.
+
+## 48 and 100 servers
+
+Two questions were still open, and one machine can answer neither: its 48 nodes starve each other.
+
+1. What share of linear does one fleet's saturated rate reach from 3 to 48 servers, once the nodes are warm, and which node limits it?
+2. Do 400,000 devices of one tree sync within 600 s on 100 nodes with a p99 of 250 ms, and do the audit and the check pass?
+
+Both ran once, with commit `c9822971`, TLS and rules, and without an archive. A server had 2 cores, a heap of 4 GiB and four shards, and had warmed up. The machines are virtual, their processors differ by up to a factor of 2,
+and their traffic passes a tunnel on their own cores.
+
+### Scaling
+
+Each cluster had 1,500 devices and 32 syncs in progress for each server, and three storms on one tree. All five passed the audit and the check with 0 violations. The share of linear compares the best storms.
+
+| Servers | Saturated syncs/s of the three storms | Of linear | Nodes' CPU ms; messages for each sync, in the third | Busiest node over the mean: calls; CPU |
+|---|---|---|---|---|
+| 3 | 246, 272, 312; on three others 272, 277, 293 | | 11.2; 24 | 1.2; 1.05 |
+| 12 | 759, 747, 900 | 74% | 19.7; 38 | 2.5; 1.14 |
+| 24 | 1,155, 1,508, 1,740 | 72% | 19.1; 38 | 3.3; 1.18 |
+| 48 | 1,855, 2,507, 2,323 (with the profiler) | **52%** | 18.5; 45 | 8.2; 1.15 |
+
+**The goal of 80% is missed.** The step from 3 to 12 servers nearly doubles the messages, because a sync's shards no longer share nodes. At 48, the download was 380 of a sync's 510 ms on the servers, and the root's shard had 64% of all time in scans.
+Each sync has to hear from that leader. Its scans were under 5% of its samples, but it had an ordinary node's load too, and its host took 18% of its time. The servers were 25% idle on average, so a perfect balance would give about 70%.
+
+A node now combines its scans of a slow shared shard into batches, which was not run at this size. We did not move the root's leader's other leaderships away: they can go only to the two other nodes of its copyset, which would then be the busiest.
+
+### 400,000 devices
+
+All 400,000 devices and 1,333 new ones synced within 600 s on 100 servers with 400 shards, which were 76% idle. A sync took 30 ms of the nodes' CPU and 119 packets.
+
+| Arrivals | p50 ms | p99 ms | max ms |
+|---|---|---|---|
+| All | 39 | **24,383** | 38,175 |
+| The first 10 s | 25,154 | 31,568 | 38,175 |
+| From 45 s on | 39 | 133 | 775 |
+
+**The goal of 250 ms is missed, by the first 45 s alone.** The rules compare each order line with its price, and no node had checked an upload yet. So each filled its cache from the price list's leader, in 13,800 calls.
+That server sent about 1.6 GB with both cores busy, and every download's scan of the price list waited behind them. The balancer moved the shard after 20 s, to a node whose caches were cold, and the stall began again.
+
+The earlier fix had let the leader read each page once, but it still sent each 100 times. The pages are now compressed, and a leader reads at most 20 a second. **Neither was run at this size.**
+
+| Phase | Time | Note |
+|---|---|---|
+| Start and warm-up | 207 s | |
+| Load of 10 million accounts | 525 s | All loaders subscribe to `/territories`, so they got one home shard. Its participants asked it 859,000 times about 11,000 slow uploads |
+| Last syncs, history and offline work | 458 s | |
+| Audit | 358 s | A page of the inbox [read too many keys](shard-fan-out.md#pages-on-many-shards) |
+| Check of 33 parts, 17 GB and 9 GB of copies | 711 s | 0 violations in 23,487,442 commits, 145,480 refusals, 863,386 replicas and 404,798 reads |
+
+**The comparisons of the inbox, of the lowest stock and of the list of territories have no result, again.** The audit ran, but the check then filled the coordinator's disk, and the report is written last. The check was repeated on the kept histories, which
+include the audit's reads of the whole tree. The coordinator now prints the audit's result first.

@@ -54,10 +54,44 @@ before the download is applied, so `DeviceStore` has no new method.
 - A merge was expected to cost little, because it moves only the orders. But a moved order looked the same as one that had lost a line.
 - Java's listing of a download first ran after the check of the cursor. A read that finds damage discards the staged chunks, so the rest would have been applied without them. It now runs first.
 
+## Storing a total
+
+A manager's total took 34 s in Java and 65 s in Node.js after each start. Its state is now stored, and restoring it is the same as replacing the view:
+the nodes of the former change log, and those that downloads have changed since, count as changed.
+
+| Design | Judgment |
+|---|---|
+| Storing every entry as it was in memory | Not built. 250,000 objects would be decoded at each start, into the 109 to 138 MB that they took before |
+| Storing one subtotal for each account | Not built. The first change in an account would scan its 2,100 nodes, and a start would do so for each account with a pending order |
+| **The blocks of one parent as one serialized value** | Chosen, in memory too. A change to a block always marks its parent, or ends with an ancestor, so only marked parents are unpacked |
+
+Java keeps the state in the replica's database, where triggers log the changes within each download's transaction. In TypeScript a write to that file would need a new version of it,
+and a browser would read it block by block. So it is a record whose key begins with the file's name, and is deleted with that. The table `versions` had kept up to 1,000 IDs of each download,
+which a manager's morning exceeds. A fixed 200,000 failed the test that an unsubscribed store shrinks, so the bound follows the file's size.
+
+After a start, the manager's total now takes 558 to 816 ms in a new JVM, and 27 to 52 ms in Node.js, which has read the record during the open. Those are three runs each, on shared cores at a load of 120 to 150.
+The state has about 26 MB in TypeScript. Java's heap for it is 39 MB after a scan, and 20 MB after a start.
+The query's part of a save rose from 0.5 to about 1.2 ms, probably because the first save in an account unpacks its orders. The whole save took 14 to 25 ms there, so those runs do not show that it meets 20 ms.
+
+## A model's review
+
+A model that had not written the queries installed the packed SDK and the jars outside the checkout. It drew patterns, conditions, searches, groups and sums over values of all types, and compared them
+with its own recomputation after each random step: saves, aborts, conflicts, moves, merges, deletes, downloads below pending work, changes of the subscriptions, erasures, resets and restarts.
+
+| Runtime | Seeds | Steps | Comparisons | Wrong |
+|---|---|---|---|---|
+| Java | 35 | 5,100 | 26,798 | 0 |
+| Node.js | 35 | 5,100 | 26,321 | 0 |
+| Chromium 156, Firefox 153 and WebKitGTK 2.50 | 6 each | 600 each | About 3,400 each | 0 |
+
+That model had by then written the storing of totals, so that part has had no second author's review. Five seeds of each SDK had 11,000 further nodes. The other runs lowered the
+threshold for storing to 150 nodes. A restore that ignored the former change log failed in one of four seeds. The review did find [a leak](browser-erasure.md#downloads-indexes-and-totals).
+
 ## What remains
 
-- **The first run** reads every node, at 6 to 16 µs each, and repeats after each start. That is a second for a rep, and far too long for a manager.
-  Storing the blocks' subtotals beside the replica would remove it. They would be one more copy for an erasure to purge.
+- **The very first run** of a query reads every node. At a manager's size that is 42 s in Java, and 390 to 400 s in Chromium at a load of 70 to 170, where the requests for blocks take
+  about two thirds. Only totals that the server computes, or a scan in steps behind an asynchronous interface, would remove the wait.
+- `queryNodes` is not stored. Its index has an entry for each match, by estimate 40 MB for one month of a manager's lines.
 - **Deleting an account** takes 76 to 161 ms, of which the query has under 1 ms. The rest is the transaction itself, which reads the subtree to record what it discards.
 - A download that removes an account looks up each of its 2,100 nodes, for 14 to 38 ms.
-- No browser, Android device or tablet was measured.
+- No Android device or tablet was measured.

@@ -86,3 +86,31 @@ Twelve nodes with heaps of 512 MB used about 60 MB each, but on 8 cores of an ov
 | A call to all shards asked three nodes for each unknown leader, 20 times a second | 64 shards in each sweep |
 
 The start was not repeated after these changes, and the packets at 48 nodes were not counted again.
+
+## The fixed cost
+
+On 48 separate servers at 50 syncs/s, a sync took 440 packets, and the target is 45. `FixedTrafficScriptTest` counts the messages that each idle node of 48 sends in a second, with 192 shards and an archive.
+The simulation places replicas in a ring, so a node has four Raft peers instead of a copyset's two.
+
+| Messages | Before | After | Change |
+|---|---|---|---|
+| Clock readings | 62.8 | 3.8 | Two requests a second while nothing changes. A node that sees a clock change says so in its requests, and all read at the former rate for 10 s |
+| Reports and the map | 20.6 | 5.9 | Once a second to the five hosts of the metadata group, and at once after a change of a leader or a configuration |
+| Relay acks | 18.0 | 13.7 | Fewer reports to acknowledge |
+| Raft | 42.5 | 42.4 | None. The heartbeats bound the time to detect a failure |
+| **All** | **143.9** | **65.8** | |
+
+The earlier objection to fewer clock readings was that they would be less simultaneous. A steady clock's old reading is still true, and a step already needed readings that are later than its first sign.
+
+**A slow answer made a node ask all shards for the token endings** within 300 ms, once a second, and each slow call then caused queries for its leader. So overload fed itself.
+It now asks four, and others only once none of those has a leader. The cost: behind a silent partition that hides all four, the first answer takes 2.6 s instead of 0.3 s.
+
+**The target cannot be met at this size.** It allows each of 48 nodes 47 packets a second. A sync alone takes 53 at saturation, where most messages share a packet, and the heartbeats of one copyset are 20 more. These were not built:
+
+| Option | Estimated gain, of 440 | Why not |
+|---|---|---|
+| Queue a relay ack on receipt, so that it shares the reply's packet | 40 | It changes when a link is suspected |
+| A ceiling that lasts several rounds of the archive | 30 | A new leader starts at the ceiling, so each failover would take that much longer |
+| One Raft group for each copyset | Most of the rest | A shard could no longer move or split by itself |
+
+The fixed cost was 4% of those servers' cores, so it limits neither the rate nor the wait.

@@ -82,7 +82,7 @@ A review listed about 170 lines that served only old programs. Reading their cal
 
 A computed balance and a last-order number upload the same bytes, so the server cannot refuse only the first. The verdict now lists what replaced unobserved data. For edits that is free.
 A delete has to hash its whole subtree even when the history has proved it safe. In 0.3.0 each delete did that for its receipt once a backup had run, so it costs nothing new, but it is the one
-saving that the end of receipts does not bring. A flag from the SDK that says whether the view carried the whole subtree would avoid the read. It was not built.
+saving that the end of receipts does not bring. A flag from the SDK that says whether the view carried the whole subtree avoids the read, and [was built later](slower-features.md).
 
 ## Grants and causes
 
@@ -169,4 +169,41 @@ At `9411072f`, 20,000 seeds of `ReorderScenario`, 10,000 of `ConflictScenario`, 
 |---|---|
 | reorder 31009179 | A merge waited for the move of a node that had left its survivor. An evaluation lists a written node under every parent that it has had. Fixed |
 | restore 31000456 and 31001346 | [A view that had a lost verdict](#a-view-that-had-a-lost-verdict). Fixed |
-| restore 31000349 | One second after a restore, the timeline lacked a correction of the backup's. The planner may have withdrawn it rightly. **Not diagnosed** |
+| restore 31000349 | One second after a restore, the timeline lacked a correction of the backup's. The scenario was wrong: that correction, of four days, lay between a step of the clocks and their return, which withdraws it. The scenario now exempts exactly those |
+
+Seed 48000122 of `ArchiveScenario` at `58aadbcc` asked for a cut that a retention of 1 s had rightly pruned, and got a clear error. The scenario took a backup horizon of 0 for an unpruned log,
+but a fault can end a base between its descriptor and its record. It now also counts the descriptors.
+
+## Forwarding through a reopened node
+
+Seed 70201606 of `ConflictScenario` fails promise 3 at `a484c070`. The server follows the contract and the checker does not. No data is lost or wrong: both expect the server's retry to wait
+with `SUCCESSOR_CONFLICT` at operation 1, for the same delete. Only the conflicting operations differ, which are 1 and 2 at the server, and 1, 4 and 5 in the checker.
+
+Two merges forward the parent of operation 2 to the child `a` of the merge target `/c`. A successor had deleted `/c`, and later work ensured `/c` and `/c/a`. By clause 3, an operation conflicts
+with a successor that has ended a node which it is forwarded through. `NodeResolver.forward` checks every node on the path. The checker's `SuccessorSearch` checks the final target and
+`Forwarding.passedNodes`, which holds only the nodes that are ended now, so it misses `/c`. The server skips operation 2, and stops at operation 3, whose parent it was to ensure.
+
+In this script the gap changes the status too. The server lets the addition wait for the delete, and the checker expects a commit:
+
+1. The office ensures `/east/survivor`, and a backup is made.
+2. The rep commits an `add` on `/west/acme/contact`, and then a `delete` of `/east/survivor`.
+3. After the restore, the office merges `/west/acme` into `/east/survivor`, without its children.
+4. The rep syncs. The addition waits, and the delete commits.
+5. The office ensures `/east/survivor/contact` and its parent, and the server retries the addition.
+
+In a trial, `Forwarding.follow` also collected the live nodes on the path, and `SuccessorSearch` applied `checkUse` to them. The seed and the script then passed, and so did 500 seeds each
+of `ConflictScenario` and `ReorderScenario` from 70201400. Only this seed among them reached the case. The change is not applied: it makes the checker accept a verdict that it rejects now, and has had no review.
+
+## A forwarded ensure and its namesake
+
+Seed 80004389 of `ReorderScenario` had a silent difference, the first in about 55,000 of its seeds on the release's builds. An `ensure` under a merged account had adopted the survivor's child of that name, and added 1 to it. A later commit moved that child away.
+After the restore the move returned first, so the `ensure` created a new child, which took the addition. The contract was incomplete: only `mergeWithChildren` conflicted with changes to a survivor's children, although a forwarded
+`ensure` depends on them in the same way. Both now share that clause and its code. Comparing only children of the same name would make less work wait, and was not built.
+
+## 300,000 seeds on the release
+
+`e7fb10c5` ran seeds from 80000000 on: 171,700 small histories, 96,000 of `ReorderScenario` and 2,000 with rules, 24,000 of `ConflictScenario`, 2,500 each of the full scenario and `ResendScenario`, 500 of `RestoreScenario`,
+400 of `ArchiveScenario`, 300 of `OrderScenario` and 100 storms. The first few thousand had run before the last fix. None had a silent difference. Of 42,175 resent orders, 28 waited for a person.
+
+One failed. In conflict 80021370, after a restore, a store that had a copy used an ensured node whose creator, its own earlier transaction, had been refused. The node never existed, so the work rightly failed. But its verdict is
+`GUARD_FALSE_AT_BASE`, although the device had checked that guard. Whether the device's view or the named cause is wrong is **not diagnosed**.

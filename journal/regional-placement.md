@@ -18,7 +18,7 @@ Balancing counted replicas, whatever their size or load. An import coordinated a
 A founding boundary cuts one region in 65,536 for each shard, which only costs that region the gain.
 
 On 24 separate servers, regions lowered a sync's calls from 15.0 to 5.3, its messages from 47 to 17 and its CPU from 18.2 to 14.2 ms, in one run each. The calls that remain go to the
-shared shards, so the busiest node's share rose from 2.6 to 6.2 times the mean. [Performance](../docs/reference/performance.md#scaling-out) has all rows.
+shared shards, so the busiest node's share rose from 2.6 to 6.2 times the mean. [Performance](earlier-figures.md#scaling-out) has all rows.
 
 ## Balancing
 

@@ -23,7 +23,22 @@ With candidates, only a missing entry can make an answer wrong. The layout was t
 
 ## Measurements
 
-[Performance](../docs/reference/performance.md#indexes-and-the-sql-mirror) has the times on an idle machine. One run on 8 cores at a load average of over 100 had a p99 of 26 ms after the build, and 1.5 s after the restart.
+[Performance](earlier-figures.md#indexes-and-the-sql-mirror) has the times on an idle machine. One run on 8 cores at a load average of over 100 had a p99 of 26 ms after the build, and 1.5 s after the restart.
 
 In one profile of `measure-sync --indexes` on busy cores, with a mirror running, applying records for the indexes took 1.5% of the nodes' CPU, and resolving pending keys 1.5%.
 That leaves out the store's work for the keys. Runs with and without the indexes were not compared, so the limit of 5% is not shown.
+
+## The share of a sync's CPU
+
+Three runs each on an idle machine took 7.6, 7.7 and 8.1 ms with two indexes, and 9.7, 7.1 and 9.1 ms without, so whole runs cannot resolve 5%. Allocation rose from 2.03 to 2.27 MB.
+One profile on busy cores gave these shares of a sync without indexes:
+
+| Part | Share | From |
+|---|---|---|
+| Scanning each record on three replicas | 1.8% | The profile |
+| Resolving pending keys, mostly loading the node's block | 1.4% | The profile |
+| Garbage collection | About 1% | 12% more allocation, and 8.7% for all collections |
+| The keys in the write buffer | Under 2% | An estimate: the buffer takes 9.8%, and the indexes write under a fifth of its keys |
+
+That is 5 to 6%. The scan decoded every field write, to compare its name as a string. It now compares the bytes in place, and decodes only a record with a block or a match.
+That was not profiled again, so the limit of 5% is likely but not shown.

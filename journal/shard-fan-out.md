@@ -82,3 +82,17 @@ Keys are now listed by each shard's share of a page, and again only where a list
 | `Guards` on the office's snapshot | They read `TreeFacts`, which only the coordinator's locked rounds fill, at the latest state. A consent is bound to a snapshot |
 
 The second becomes right once facts can be read at a timestamp without locks, and the evaluator can go on after a failed operation.
+
+## Pages on many shards
+
+One consumer read 4,600 events a second from 192 shards. We took that for the cost of an event, but it is mostly the cost of a page: it lists keys in up to six rounds, loads the transactions, and then loads headers in one round for each level
+of the tree. Each round waits for the slowest node. With `curl` on 24 idle servers of 2 cores, in the last six of 25 pages:
+
+| `limit` | Events of a page | First byte; last byte, in ms | Events a second |
+|---|---|---|---|
+| 2,000 | 403 to 2,000 | 91 to 175; 110 to 326 | 6,400 |
+| 10,000 | 8,996 to 9,196, which is 4 MiB as stored | 284 to 328; 393 to 471 | 21,000 |
+
+The simulator's consumer now asks for 10,000, and the manual says so. That is a change of the method, and no gain of the server. A storm of 667 syncs/s makes 35,000 events a second, so one consumer still falls behind.
+
+A page of 1,000 inbox entries took 1.9 s on 48 such servers, because each shard read 312 transactions for its keys. A shard now lists 35 there, and all list more only if that leaves the page short.

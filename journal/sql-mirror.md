@@ -49,3 +49,47 @@ A page of 8,900 events then took 0.2 s on the node, and 0.3 s to write. PostgreS
 Several connections would need prepared transactions to keep the tables at one snapshot.
 
 One run of `bench/measure-mirror --devices 10000` on an idle machine then had a median lag of 2.1 s and a maximum of 4.3 s, and the tables equalled a new copy. The target is still missed.
+
+## A third attempt
+
+A trace of each page showed that the node and the writer each needed at least 0.3 s for a page of 8,900 events, which is 0.34 s of commits. So the backlog of the first pages,
+which run on the interpreter, never drained. [The feed's rounds and slices](change-feed.md#rounds-slices-and-copies) address the node's half.
+
+| PostgreSQL's time for 4,000 syncs, in one replay on a busy machine | s |
+|---|---|
+| 210,000 order lines | 1.58 |
+| Reading and updating 53,000 accounts | 1.08 |
+| 52,000 orders | 0.53 |
+| The links of those orders | 0.53 |
+| Ensured links, ancestors and new accounts | 0.37 |
+
+| Change | By itself |
+|---|---|
+| A node with a row gets no link | Removes the 0.53 s. The sum of a second replay was 3.87 s in place of 4.09, since its other statements ran slower |
+| No request for the top node before each transaction. The feed returns the epoch, and already reported an erased name | The request took 15 to 100 ms for each page beside a storm. The gain was not timed |
+| Values are converted while `COPY` runs | Not measured |
+
+| Tried or considered | Result |
+|---|---|
+| Sorting the rows by ID; a hash or a GIN index on `parent_id` | 7.9 in place of 8.4 µs for a line; 7.4 and 6.8 µs. The heap takes 1.9 µs, and each B-tree 3. Too little for an index that users do not expect |
+| Several connections | Prepared transactions still commit one after another, so a query could see half an order |
+
+After a storm, the mirror now catches up at about 0.17 s for a page, or 950 syncs a second. PostgreSQL's one backend is the limit.
+
+**The target of 2 s is not shown.** Only 12 cores of a busy machine were available. The devices, the nodes and their JIT compilers saturate those at 500 syncs a second,
+so the syncs themselves queue. In each run the tables equalled a new copy.
+
+| Build | Lag: median, maximum, in s | Median sync, in ms |
+|---|---|---|
+| `2b686d2c`, twice | 7.4, 9.9; 10.8, 17.0 | 107; 878 |
+| With the slices and fewer links | 8.3, 13.3 | 864 |
+| The same, with 7 cores for the nodes, 5 for the rest, and a longer warm-up | 4.3, 5.3 | 314 |
+| With all three changes, twice | 7.9, 13.0; 9.4, 15.0 | 805; 4,046 |
+
+The first run of the old build suggested that the slices delay the syncs, and the second does not confirm that. They gain nothing on saturated cores, so a request now
+gets one thread while syncs wait for a core. None of these runs has that rule.
+
+At 250 syncs a second, which those cores can carry, one run with 5,000 devices had a median lag of 0.55 s and a maximum of 0.91 s.
+
+At `1d7758dc`, with 12 cores for the nodes and 20 for the rest, one run of 10,000 devices at 500 syncs a second had a median lag of 0.76 s, a p99 of 1.90 s and a maximum of 2.37 s.
+The maximum of its second half was 0.97 s. The host was contended. The tables equalled a new copy; a timeout then ended the run before the checker's verdict.

@@ -49,7 +49,7 @@ The migration reads LevelDB's files itself and merges them by sequence number, s
 
 ## Figures
 
-[Performance](../docs/reference/performance.md#the-typescript-store) has the manager's store. All runs were on a busy machine, so they prove no gain, and none alternated with the former store.
+[Performance](earlier-figures.md#the-typescript-store) has the manager's store. All runs were on a busy machine, so they prove no gain, and none alternated with the former store.
 
 | Change or probe | Result |
 |---|---|
@@ -69,7 +69,31 @@ Chromium first seemed to miss both goals, with 363 to 400 MB and an open in 2.5 
 | The rest of the open | Each run leaves 100 orders, and the first read applies them to the view. 400 orders in 100 accounts made 574 requests, which took 3.5 s |
 
 On a new store and 12 cores of their own, three runs then took 139 to 153 MB, and opened in 1.04 s with no pending order and 2.2 s with 100 or 200.
-So the open grows with the accounts that have pending orders, at about six requests each. A read without that cost needs the device in a worker, on OPFS.
+So the open grew with the accounts that have pending orders, at about six requests each.
+
+### The open, in under a second
+
+There were two causes. The table was ordered by ID, so each of a territory's 70 accounts had its own leaf and inner pages. And the replay of the outbox waited for each page in turn.
+
+Milliseconds in Chromium for 50 territories, one run each, on 12 cores of their own in a busy machine. The last two rows also read a stored total of about 25 MB, and are without a control run in between.
+
+| Design | No pending order | 100 | 200 |
+|---|---|---|---|
+| Ordered by ID | 1,010 | 2,020 | 2,210 |
+| Ordered by parent and name, with an index by ID | 388 | 1,590 | 3,040 |
+| **That, and the pages of the pending work loaded in parallel** | 495 | 960 | 957 |
+
+The preload runs the lookups against a file that fails at each missing page, loads all those pages asynchronously, and repeats that for each level of the B-trees.
+It stores nothing, so it has nothing to invalidate or to erase. The margin is small: with 300 orders on the shared cores, slicing the blobs took 450 ms of 2,170,
+and the two exceptions for each miss 119 ms. Going further needs the device in a worker, on OPFS.
+
+The order has a cost. A read by ID descends two trees, which may be why the second row is worse with 200 orders, and reading an account's lines by ID took 124 to 177 ms instead of 117 to 120.
+
+| Other change or probe | Result |
+|---|---|
+| One value for all children, through `group_concat`, because the binding allocates a buffer for each value. With it, siblings share the string of their parent's ID | A scan of 510,000 nodes in Node.js: 6.9 s before and 4.3 s after, under a profiler, one run each |
+| Reading 4 or 8 blocks ahead in a scan | 765 and 669 requests instead of 1,126 for a territory, and 10.3 and 10.6 s instead of 11.9 at a load of 130. Rejected: that is within the noise |
+| A stored copy of what the replay has read | Not built. Each save would write it, and an erasure would have one more copy |
 
 A quota of 5.8 MB failed once in four runs of its test. The output that names the step was lost; by arithmetic, the key and two versions of the pages left a download almost no
 space beside the reserve. The key now counts against the reserve, and the test has since passed ten runs of ten.

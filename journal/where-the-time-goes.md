@@ -7,8 +7,44 @@ The main job had never run at full size, because no one machine here holds three
 1. How long do the import, a cold start, the storms, a base backup and a restore take, and how far is each from the hardware's limit?
 2. Do the machines compute, send, read their disks or wait, and for what? Which are last, and why?
 3. Does a cluster of 48 nodes serve at all? On one busy machine it had completed no sync.
+4. For the release: do the changes to downloads and new leaders shorten the three storms, on the fewest servers that hold the data, and do the check and the audit pass? Do a backup and a restore still take under 15 minutes?
 
-## The run
+## The release's run
+
+Commit `c0070489` ran once on 30 servers of 4 cores with 120 shards, whose disks have 24 GB. The data, the devices and the machines' kind are those of [the earlier run](#the-earlier-run), as are the limits.
+The archive was on from the start, the feed consumer asked for 10,000 events, and the storms had [a smaller young generation](jvm-warm-up.md#pauses-below-saturation). Build, size and machines all differ, so **no single change has a measured gain here**.
+
+| Phase | Took | Limit | 50%, 90% and the last finished after | A sync: p50; p99 | Nodes; other CPU; disk; stolen; idle | The idle time waits for | Why the last were last |
+|---|---|---|---|---|---|---|---|
+| Import | 529 s | 72 s over 30 links | Importers: 487, 525, 529 s | | 31; 17; 2; 2; 48% | The 16 importers, whose cores were 85% busy | Equal shares took 404 to 529 s |
+| 30,000 in 600 s | 600 s | 20 ms for a sync | Syncs: 301, 540, 600 s | 41; 294 ms | 4; 4; 0; 2; 91% | Arrivals and round trips | One slow machine served 161 of the slowest 300. It sent the median bytes, but each kind of its threads, the compiler included, took 4 to 6 times as long as another server's, and its host took 18% |
+| 40,000 in 60 s | 60 s | The same | Syncs: 30, 54, 60 s | 82; 346 ms | 17; 11; 2; 7; 64% | The price list's leader, which had 54% of all time in scans | That server and one other lost about half of their time to their hosts |
+| The same, with a zone cut off after 31 s | 60 s | 0.7 s more for a third of the shards | Syncs: 30, 54, 60 s | 51; 311 ms | 17; 11; 2; 3; 68% | Round trips, and the elections | The fault: 252 of the slowest 400 arrived in its second. The slowest took 988 ms |
+| Base backup, on 48 other servers | 323 s | 140 s: 212 GB over the links of 11 stores | Not known | | | | |
+| Restore of that base alone | 318 s | The same | Not known | | | | |
+
+| Part of a sync: the mean of all, and of the slowest 1%, in ms | 600 s | 60 s | Zone |
+|---|---|---|---|
+| Connecting, TLS and the transfer | 17; 79 | 17; 51 | 23; not valid |
+| Forwarding, the coordinator's queue, planning | 1; 25 | 1; 8 | 3; not valid |
+| Prepare | 11; 120 | 18; 177 | 14; 180 |
+| Evaluate | 2; 25 | 2; 8 | 2; 5 |
+| Log the decision | 5; 40 | 7; 26 | 6; 15 |
+| Finish | 10; 77 | 16; 50 | 12; 38 |
+| Download, after the finish | 7; 84 | 40; 139 | 13; 174 |
+| The whole wait | 53; 450 | 102; 460 | 72; 466 |
+| Nodes' CPU for each sync, in ms; messages; packets | 95; 150; 233 | 30; 56; 72 | 29; 97; 73 |
+
+The two cells that are not valid came out negative, probably because a repeated request counts its stages twice. The check and the final audit **passed**: 0 violations in 6,207,329 commits, 34,881 refusals and 161,732 replicas.
+
+**The loss of a zone now meets its target, and the other two storms miss theirs.** The median of the first is twice its limit, and the zone's slowest sync within twice its own. What stands in the way of the p99 is the slowest machine:
+a sync scans about seven shards, so by that count one slow server of 30 is in a fifth of the syncs. The balancer moves leaders only off a node whose cores are 90% busy, and these were not. Moving them off a node that *answers* slowly is the next step.
+
+At 50 syncs/s each node sent 390 packets a second, against 460 in the earlier run, so most of the fall from 440 packets a sync to 233 is due to the fewer servers. Those counts include the S3 gateways' traffic.
+
+The recordings of the backup and the restore were lost. After the restore the stores' disks filled, probably with the restored cluster's first base, and the summary timed out. One restored node wrote no recording, and we did not find out why.
+
+## The earlier run
 
 2 million accounts with 300.4 GB of CSV, 40,000 devices, TLS, rules, an archive in SeaweedFS on 15 machines, and a feed consumer. The 48 servers had 4 cores, 16 GiB,
 a heap of 6 GiB and 192 shards, in three zones. Twelve clients had 8 cores each. The build was `ccbbe15e` with the changes of this entry, and each row is one run.
@@ -19,7 +55,7 @@ The size was chosen for 0.84 stored bytes for each CSV byte. The build stored 0.
 The machines are virtual. Between two idle ones we measured a round trip of 2.0 ms and 138 MB/s in one stream, through a tunnel that uses their own cores. A disk wrote and read about 3 GB/s,
 and took 0.1 ms for an fsync. **Their hosts took 8 to 13% of the servers' CPU time on average, and up to 49% of one server's during a storm.**
 
-## The table
+### Its table
 
 The shares are of the servers' cores up to the 90%. *Compute*, *send* and *disk* divide the nodes' CPU by its profile. *Send* also has all CPU outside the nodes, which is the tunnel, the S3 gateway and
 the recording, and *disk* the wait for I/O. *Stolen* is what the hosts took. The kernel's counts add up to 100 to 102%.
@@ -75,13 +111,27 @@ The checker orders events of two machines that are over 200 ms apart by their cl
 process 0, which probably ran on the machine with the fastest clock. So the clocks can explain all five, but **that is unconfirmed**: the histories were not kept, and cannot be checked again with a larger
 `--clock-uncertainty-millis`. The simulator should measure the clocks instead of assuming them. No other promise was violated, the audit of the tree and the inbox passed, and the two storms whose consumer we had stopped lack feed events.
 
-## What stands in the way
+### Measuring the clocks
+
+The false violation is easy to produce on one machine. Two device processes ran 400 syncs in 15 s, of which 100 shared a key account, and `faketime` set one wall clock 426 ms ahead.
+The former checker reported 20 violations of promise 4, with the same message as above, and the present one 0 (one run each). Without the key account it reported none, because processes share little else.
+That shows the mechanism, and still does not prove that the five had this cause.
+
+| Option | Judgment |
+|---|---|
+| A larger assumed bound | Any bound can be wrong, and hides every stale read within it |
+| Measure each offset, and interpolate | As precise as half a round trip, but it assumes a bound on the drift, which a paused virtual machine breaks |
+| **Bracket each event between two readings of the coordinator's clock** | Chosen. It rests only on a message arriving after it was sent. The readings were 5 ms apart on average, so the blind interval fell from 200 ms to about 15 |
+
+A process's events within one interval are concurrent too. Giving them their exact order would need a partial order in each check, instead of one number for each event.
+
+## What stood in the way of the earlier run
 
 | Obstacle | Measurement |
 |---|---|
 | A round trip between loaded virtual machines takes over twice that between idle ones, and a sync waits for the slowest of several | A log round has a median of 4.6 ms and a p99 of 30 ms, of which the fsync is 0.45 and 9 ms. Eight round trips are 62 of the 75 ms |
-| **A download waits for the commits of all reps of its warehouse**, so one slow coordinator stalls 1,000 devices | In the 60 s storm, the warehouses' shards had most scans of over 150 ms, mostly on lightly loaded leaders. The price list's had a p99 of 13 ms. That they wait at the read gate is inferred: no stage measures it |
-| A new leader's store is cold | After the cut, uploads took 0.4 s, and scans on the same shards up to 19 s for 20 to 30 s. The cause within the leader was not found |
+| **A download waits for the commits of all reps of its warehouse**, so one slow coordinator stalls 1,000 devices | In the 60 s storm, the warehouses' shards had most scans of over 150 ms, mostly on lightly loaded leaders. The price list's had a p99 of 13 ms. That they wait at the read gate was inferred, and [later confirmed](read-gate.md) |
+| A new leader's store is cold | After the cut, uploads took 0.4 s, and scans on the same shards up to 19 s for 20 to 30 s. A likely cause was [found later](scan-queues.md) |
 | At 50 syncs a second, most traffic is a fixed cost of 192 shards | Of 278 messages for each sync, 113 are clock readings, link probes and cluster reports. About 5 of 23 log entries are the sync's; the archive's rounds and the feed call every shard 4 times a second |
 | Young collections | 55 ms at the median, because the young generation is at least 30% of the heap |
 | One feed consumer reads 4,600 events a second | It needed 466 s for the 60 s storm, because each page waited for a round of the archive. Without that wait, the second run needed 350 s |
@@ -90,7 +140,7 @@ process 0, which probably ran on the machine with the fastest clock. So the cloc
 
 Cold data is no obstacle: reading the facts of a prepare took 0.19 ms, and a disk read 0.25 ms.
 
-## What the run changed
+## What the earlier run changed
 
 | Problem | Change | Gain |
 |---|---|---|
@@ -110,5 +160,5 @@ For the restore we also considered giving the nodes the source's location and cr
 - The first restore by the nodes kept one window of 192 pages for all shards. It filled with the pages of one slow server, the command repeated each after 3 s, and a node ran out of heap.
   Each shard now has its own queue with two pages in progress, and a repeated request joins the first.
 - We gave the device processes 12 GiB. After its first storm a device no longer shares its price list with the others, and in the fourth it held 3.5 MB. That looked like a
-  collapse of the servers for a minute, until their CPU showed that they were idle.
+  collapse of the servers for a minute, until their CPU showed that they were idle. Each device had copied every night's 5,000 new prices. A layer of such updates now refers to the shared download.
 - Waiting for the feed would have added 7 minutes to each storm, so in both runs the consumer of the last two stopped with its storm.

@@ -2,10 +2,11 @@
  * Times the open of a manager's store, and measures its memory, each time in a new process.
  * Usage: manager.ts node|chromium [TERRITORY_COUNT]. The memory of Node.js is its resident set.
  * That of Chromium is what all its processes have above a blank page, and needs Linux.
+ * With STORE_DIRECTORY, a first run only creates the store there. Chromium then needs a fixed PORT.
  */
 import { execFileSync, spawn } from "node:child_process";
 import { on, once } from "node:events";
-import { readFileSync } from "node:fs";
+import { existsSync, readFileSync } from "node:fs";
 import { rm } from "node:fs/promises";
 import { createServer, type IncomingMessage, type ServerResponse } from "node:http";
 import type { AddressInfo } from "node:net";
@@ -27,7 +28,9 @@ const CHROMIUM_OPTIONS = [
 ];
 const [platform = "node", territoryText = "50"] = process.argv.slice(2);
 const territoryCount = Number(territoryText);
-const directory = await createTemporaryDirectory();
+const keptDirectory = process.env.STORE_DIRECTORY;
+const isNew = !keptDirectory || !existsSync(keptDirectory);
+const directory = keptDirectory ?? (await createTemporaryDirectory());
 
 async function bundleProgram(contents: string, options: BuildOptions): Promise<string> {
   const stdin = { contents, resolveDir: SOURCE_DIRECTORY };
@@ -159,17 +162,21 @@ try {
       Object.entries(results).map(([name, value]) => [name, Number(Number(value).toPrecision(3))]),
     );
   console.log("Times are in milliseconds.");
-  console.table([round(await run("load"))]);
+  if (isNew) {
+    console.table([round(await run("load"))]);
+  }
   console.log(
     "On disk:",
     execFileSync("du", ["-sh", directory], { encoding: "utf8" }).split("\t")[0],
   );
   const rows = [];
-  for (let index = 0; index < RUN_COUNT; index++) {
+  for (let index = 0; index < (keptDirectory && isNew ? 0 : RUN_COUNT); index++) {
     rows.push(round(await run("measure")));
   }
   console.table(rows);
 } finally {
   server.close();
-  await rm(directory, { recursive: true });
+  if (!keptDirectory) {
+    await rm(directory, { recursive: true });
+  }
 }

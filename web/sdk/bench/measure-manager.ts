@@ -4,7 +4,7 @@ import { BinaryWriter } from "@bufbuild/protobuf/wire";
 import { concatBytes, randomBytes } from "@noble/hashes/utils.js";
 import { SyncEndSchema } from "../src/generated/nomadtree/v1/api_pb.js";
 import { ChangesSchema, NodeSchema } from "../src/generated/nomadtree/v1/tree_pb.js";
-import { Decimal, Device, type Storage } from "../src/index.js";
+import { Decimal, Device, type Storage, type TotalsGroup, type Value } from "../src/index.js";
 import { LocalState } from "../src/state/local-state.js";
 import { SyncState } from "../src/state/sync-state.js";
 import { toTag } from "../src/wire/scanner.js";
@@ -17,22 +17,35 @@ const ACCOUNT_COUNT = 70;
 const INVOICE_COUNT = 88;
 const LINE_COUNT = 21;
 const PRICE_COUNT = 100_000;
+const ORDER_LINE_COUNT = 4;
 const ZSTD_BLOCK_BYTES = 128 << 10;
 const ROOT = new Uint8Array(20);
 const OPTIONS = { urls: ["http://127.0.0.1:1"], token: "" };
 
-const FIELDS = toBinary(
-  NodeSchema,
-  create(NodeSchema, {
-    validFrom: 1n,
-    fields: Object.entries({
-      description: "WHITE HANGING HEART T-LIGHT HOLDER",
-      quantity: Decimal.from(6),
-      price: Decimal.from("2.55"),
-      stockCode: "85123A",
-    }).map(([name, value]) => ({ name, value: encodeValue(value) })),
-  }),
-);
+const LINES = "/*/*/*/*";
+const MONTHLY_TOTAL = {
+  groupBy: [{ field: "../date", prefixLength: 7 }],
+  sum: { revenue: ["quantity", "price"] },
+};
+
+const FIELDS = encodeFields({
+  description: "WHITE HANGING HEART T-LIGHT HOLDER",
+  quantity: Decimal.from(6),
+  price: Decimal.from("2.55"),
+  stockCode: "85123A",
+});
+
+function encodeFields(values: Record<string, Value>): Uint8Array {
+  const fields = Object.entries(values).map(([name, value]) => ({
+    name,
+    value: encodeValue(value),
+  }));
+  return toBinary(NodeSchema, create(NodeSchema, { validFrom: 1n, fields }));
+}
+
+function formatDate(index: number): string {
+  return `2027-${String(1 + (index % 12)).padStart(2, "0")}-15`;
+}
 
 /** Returns a zstd frame of uncompressed blocks. */
 export function toChunk(content: Uint8Array): Uint8Array {
@@ -51,13 +64,13 @@ class PartitionWriter {
   readonly #prefix = randomBytes(16);
   #ordinal = 0;
 
-  addNode(parent: Uint8Array, name: string): Uint8Array {
+  addNode(parent: Uint8Array, name: string, fields = FIELDS): Uint8Array {
     const id = concatBytes(this.#prefix, new Uint8Array(4));
     new DataView(id.buffer).setUint32(16, this.#ordinal++);
     const { field } = NodeSchema;
     this.#writer.uint32(toTag(ChangesSchema.field.nodes)).fork();
     this.#writer.uint32(toTag(field.id)).bytes(id).uint32(toTag(field.parent)).bytes(parent);
-    this.#writer.uint32(toTag(field.name)).string(name).raw(FIELDS).join();
+    this.#writer.uint32(toTag(field.name)).string(name).raw(fields).join();
     return id;
   }
 
@@ -83,7 +96,8 @@ function* generateChunks(territoryCount: number): Generator<Uint8Array> {
       const partition = new PartitionWriter();
       const account = partition.addNode(territory, `account${accountIndex}`);
       for (let invoiceIndex = 0; invoiceIndex < INVOICE_COUNT; invoiceIndex++) {
-        const invoice = partition.addNode(account, `invoice${invoiceIndex}`);
+        const fields = encodeFields({ date: formatDate(invoiceIndex) });
+        const invoice = partition.addNode(account, `invoice${invoiceIndex}`, fields);
         for (let lineIndex = 0; lineIndex < LINE_COUNT; lineIndex++) {
           partition.addNode(invoice, String(lineIndex));
         }
@@ -119,8 +133,11 @@ export async function loadStore(storage: Storage, territoryCount: number) {
     scope: [{ path: "/" }],
   });
   const applying = await timeMillis(() => state.applyDownload(position, [], end));
+  const scanning = await timeMillis(() =>
+    local.read((reader) => reader.queryTotals(LINES, MONTHLY_TOTAL)),
+  );
   await local.close();
-  return { "generate and stage": staging, apply: applying };
+  return { "generate and stage": staging, apply: applying, "first total ever": scanning };
 }
 
 /** Opens the device, which applies the orders of earlier runs, and lists one territory. */
@@ -132,11 +149,21 @@ export async function openStore(openStorage: () => Promise<Storage>) {
   return { device, "pending orders": device.getPendingTransactions().length, open };
 }
 
-/** Reads all lines of 100 accounts, and places an order in each. Returns the median milliseconds. */
+/**
+ * Watches the monthly total, reads all lines of 100 accounts, and places an order in each. Returns the
+ * median milliseconds.
+ */
 export async function measureWork(device: Device, territoryCount: number) {
   const getAccountPath = (index: number) =>
     `/territory${index % territoryCount}/account${(index * 11) % ACCOUNT_COUNT}` as const;
-  const [accountMillis, orderMillis] = [[], []] as [number[], number[]];
+  const [accountMillis, priceMillis, saveMillis] = [[], [], []] as [number[], number[], number[]];
+  let groups: TotalsGroup[] = [];
+  const firstTotal = await timeMillis(() =>
+    device.watch(
+      (reader) => reader.queryTotals(LINES, MONTHLY_TOTAL),
+      (result) => (groups = result),
+    ),
+  );
   for (let index = 0; index < 100; index++) {
     const readAccount = () => {
       const lines = device.read((reader) =>
@@ -149,18 +176,36 @@ export async function measureWork(device: Device, territoryCount: number) {
       }
     };
     accountMillis.push(await timeMillis(readAccount));
-    const placeOrder = () =>
+    let prices: (Decimal | null)[] = [];
+    const readPrices = () =>
+      (prices = device.read((reader) =>
+        Array.from({ length: ORDER_LINE_COUNT }, () =>
+          reader
+            .getNode(`/prices/sku${Math.floor(Math.random() * PRICE_COUNT)}`)
+            .getDecimal("price"),
+        ),
+      ));
+    const saveOrder = () =>
       device.transact((tx) => {
-        const order = tx.insert(tx.resolve(getAccountPath(index)), "");
-        for (let line = 0; line < 4; line++) {
-          const product = tx.snapshot.getNode(
-            `/prices/sku${Math.floor(Math.random() * PRICE_COUNT)}`,
-          );
-          tx.insert(order, String(line), { price: product.getDecimal("price") });
-        }
+        const order = tx.insert(tx.resolve(getAccountPath(index)), "", { date: formatDate(index) });
+        prices.forEach((price, line) => tx.insert(order, String(line), { price, quantity: 6 }));
       });
-    orderMillis.push(await timeMillis(placeOrder));
+    priceMillis.push(await timeMillis(readPrices));
+    saveMillis.push(await timeMillis(saveOrder));
+  }
+  const lineCount =
+    territoryCount * ACCOUNT_COUNT * INVOICE_COUNT * LINE_COUNT +
+    ORDER_LINE_COUNT * device.getPendingTransactions().length;
+  const revenue = groups.reduce((sum, { sums }) => sum.add(sums.revenue ?? 0), Decimal.ZERO);
+  if (groups.length !== 12 || !revenue.equals(Decimal.from("15.3").multiply(lineCount))) {
+    throw new Error(`${lineCount} lines have the revenue ${revenue.toString()}`);
   }
   const getMedian = (values: number[]) => values.sort((a, b) => a - b)[values.length / 2] ?? NaN;
-  return { account: getMedian(accountMillis), order: getMedian(orderMillis) };
+  return {
+    "first total": firstTotal,
+    account: getMedian(accountMillis),
+    "four prices": getMedian(priceMillis),
+    save: getMedian(saveMillis),
+    "slowest save": Math.max(...saveMillis),
+  };
 }

@@ -156,7 +156,8 @@ function insertOrder(tx: TransactionBuilder, account: number): void {
 
 function measureHeap(): number {
   globalThis.gc?.();
-  return process.memoryUsage().heapUsed;
+  const { heapUsed, arrayBuffers } = process.memoryUsage();
+  return heapUsed + arrayBuffers;
 }
 
 async function measureQueries(): Promise<void> {

@@ -1,6 +1,7 @@
 /** The entry point `@nomadtree/sdk/browser`: a storage in IndexedDB. */
 import type { Sqlite3Static } from "@sqlite.org/sqlite-wasm";
 import { NomadtreeError } from "./model/errors.js";
+import { isChromium } from "./store/browser/engine.js";
 import { IndexedDbCache } from "./store/browser/indexed-db-cache.js";
 import { readBlob } from "./store/browser/page-segment.js";
 import { PagedReplicaFiles } from "./store/browser/paged-replica-files.js";
@@ -29,6 +30,7 @@ export interface IndexedDbOptions {
  * with strict durability.
  */
 export class IndexedDbStorage implements Storage {
+  readonly keepsDeletedValues = true;
   readonly #name: string;
   readonly #channel: BroadcastChannel;
   readonly #reserve: SpaceReserve;
@@ -67,6 +69,11 @@ export class IndexedDbStorage implements Storage {
 
   set hasLostLastWrite(value: boolean) {
     this.#records.hasLostRecords = value;
+  }
+
+  /** Chromium can keep the plain records of an earlier SDK, and Firefox its plain downloads. */
+  get hasUnerasableCopy(): boolean {
+    return this.#records.hasBeenPlain;
   }
 
   async read(key: string): Promise<Uint8Array | undefined> {
@@ -122,8 +129,8 @@ export class IndexedDbStorage implements Storage {
   }
 
   #createDownloadCache(name: string): IndexedDbCache {
-    // Only Chromium has this property. Safari's private windows cannot store blobs.
-    return this.#createCache(name, "userAgentData" in navigator);
+    // Safari's private windows cannot store blobs.
+    return this.#createCache(name, isChromium());
   }
 
   #createCache(name: string, storesBlobs = false): IndexedDbCache {

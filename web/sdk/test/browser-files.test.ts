@@ -3,7 +3,7 @@ import { randomBytes } from "node:crypto";
 import { readFile } from "node:fs/promises";
 import { expect, inject, onTestFinished, test } from "vitest";
 import { launchChromium, openPageWithModule } from "../../test-support/chromium.js";
-import { runCommand } from "../../test-support/cluster.js";
+import { issueToken, runCommand } from "../../test-support/cluster.js";
 import { ROOT_ID } from "../src/index.js";
 import { commitTransaction, createTree, startOwnCluster, syncDevice } from "./fixtures.js";
 import type * as pageModule from "./page-module.js";
@@ -30,13 +30,18 @@ async function readFormat2Records(): Promise<Record<string, string>> {
   return (JSON.parse(text) as { records: Record<string, string> }).records;
 }
 
-test("after an erasure, no file has a value or the key that has encrypted it", async () => {
+async function startErasureCluster() {
   const cluster = await startOwnCluster("--nodes", "1", "--archive", "none");
   const runJsonCommand = async (...options: string[]) =>
     JSON.parse(await runCommand(...options, "--json", "--cluster", cluster.directory)) as {
       id: string;
       pending: { copy: string }[];
     };
+  return { cluster, runJsonCommand };
+}
+
+test("after an erasure, no file has a value or the key that has encrypted it", async () => {
+  const { cluster, runJsonCommand } = await startErasureCluster();
   const { office, acme, path } = await createTree(cluster);
   const { openPage, listCopies } = await launchProfile(cluster.urls[0]);
   const openTab = async () =>
@@ -86,6 +91,89 @@ test("after an erasure, no file has a value or the key that has encrypted it", a
   expect(await restarted.evaluate(({ device }) => device.getRefusals().length)).toBe(1);
 });
 
+// Firefox keeps a deleted value in a free page, and Chromium until a garbage collection.
+test.for([true, false])(
+  "stores no download or query in plain text (SQLite: %s)",
+  async (usesSqlite) => {
+    const { office, acme, path } = await createTree();
+    const secret = createSecret().replace(/[^a-z0-9]/g, "x");
+    for (let orderCount = 0; orderCount < 3; orderCount++) {
+      await commitTransaction(office, (tx) => {
+        const order = tx.insert(acme, `order${orderCount}`, { phone: secret });
+        Array.from({ length: 3500 }, () => tx.insert(order, "", { phone: secret }));
+      });
+    }
+    const { openPage, listCopies } = await launchProfile();
+    const page = await openPage();
+
+    const results = await page.evaluate(
+      async (parameters) => {
+        const runQueries = async () => {
+          const { device } = await sdk.openTab(...parameters);
+          await device.subscribe([parameters[0]]);
+          await device.sync();
+          const result = device.read((reader) => [
+            reader.queryTotals(`${parameters[0]}/acme/*/*`, { groupBy: ["phone"] })[0]?.count,
+            reader.queryChildren(`${parameters[0]}/acme/order0`, { orderBy: "phone" }).nodes.length,
+          ]);
+          await device.close();
+          return result;
+        };
+        return [await runQueries(), await runQueries()];
+      },
+      [path, inject("cluster"), acme, usesSqlite] as const,
+    );
+
+    expect(results).toEqual(Array(2).fill([10_500, 100]));
+    const keys = (await page.evaluate((name) => sdk.measureReplicaValues(name), path)).join();
+    expect([keys.includes("indexes"), keys.includes("totals")]).toEqual([true, usesSqlite]);
+    expect((await listCopies([secret])).flat()).toEqual([]);
+  },
+);
+
+test("an erasure waits for a migrated store until its site data is cleared", async () => {
+  const { cluster, runJsonCommand } = await startErasureCluster();
+  const { office, acme, path } = await createTree(cluster);
+  const { context, origin, openPage, listCopies } = await launchProfile(cluster.urls[0]);
+  const page = await openPage();
+  const secret = createSecret();
+  await page.evaluate((values) => sdk.writePlainRecords(...values), [
+    path,
+    { former: btoa(secret) },
+  ] as const);
+  // Chromium keeps the plain records for this cursor.
+  await page.evaluate(() => sdk.holdCursor());
+  const token = await issueToken(cluster, "rep", "--write", path);
+  const tab = await page.evaluateHandle((values) => sdk.openTab(...values), [
+    path,
+    { urls: cluster.urls, token },
+    acme,
+  ] as const);
+  await tab.evaluate(({ device }, subscription) => device.subscribe([subscription]), path);
+  const syncAndListKeys = async () => {
+    await tab.evaluate(({ device }) => device.sync());
+    return page.evaluate((name) => sdk.listKeySeeds(name), path);
+  };
+  const formerKeys = await syncAndListKeys();
+
+  const { id } = await runJsonCommand("erase", acme, "--fields", "phone", "--reason", "GDPR-1");
+  const listPending = async () =>
+    (await runJsonCommand("erasures", "show", id)).pending.map(({ copy }) => copy);
+  await expect.poll(listPending).not.toContain("history");
+  await syncDevice(office);
+  const keys = await syncAndListKeys();
+
+  // The store erases what it can, and only once.
+  expect(keys).not.toEqual(formerKeys);
+  expect(await syncAndListKeys()).toEqual(keys);
+  expect(await listPending()).toContain("devices");
+  const devTools = await context.newCDPSession(page);
+  await devTools.send("Storage.clearDataForOrigin", { origin, storageTypes: "all" });
+  await runCommand("devices", "retire", "rep", "--cluster", cluster.directory);
+  expect((await runJsonCommand("erasures", "show", id, "--wait")).pending).toEqual([]);
+  expect((await listCopies([secret])).flat()).toEqual([]);
+});
+
 test.for([0, 300])("erases the earlier database after %i more records", async (recordCount) => {
   const { openPage, listCopies } = await launchProfile();
   const page = await openPage();
@@ -126,7 +214,7 @@ test.for(["migration", "purge"])("keeps all records if a %s ends at any step", a
         const running = storage?.tryPurgeFiles() ?? sdk.IndexedDbStorage.open(storeName);
         // A migration ignores the failure of its last steps, and the reserve follows them.
         return running.then(
-          () => isPurge || count > 16,
+          () => isPurge || count > 30,
           () => false,
         );
       },

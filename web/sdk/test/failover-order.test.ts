@@ -1,5 +1,6 @@
 import { expect, test } from "vitest";
-import { computeStride } from "../src/sync/failover.js";
+import { NomadtreeError } from "../src/model/errors.js";
+import { computeStride, createEndpoint, Failover } from "../src/sync/failover.js";
 import { createTree } from "./fixtures.js";
 
 /** Returns a device whose current node then answers no request. */
@@ -36,6 +37,22 @@ test("a sync with a short timeout leaves a silent node", async () => {
 
   expect(await rep.sync()).toMatchObject({ isComplete: true });
   expect(node.requestCount).toBe(1);
+});
+
+test("the clients of a failed node go to two others", async () => {
+  const nextUrls = await Promise.all(
+    Array.from({ length: 64 }, () =>
+      new Failover({ ...createEndpoint({ urls: ["a", "b", "c"], token: "t" }), urlIndex: 0 }).run(
+        ({ url }) =>
+          url === "a"
+            ? Promise.reject(new NomadtreeError("UNAVAILABLE", "the node is warming up"))
+            : Promise.resolve(url),
+        {},
+      ),
+    ),
+  );
+
+  expect(new Set(nextUrls)).toEqual(new Set(["b", "c"]));
 });
 
 test.each([3, 9, 12, 24, 48])(

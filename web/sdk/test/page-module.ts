@@ -57,6 +57,21 @@ export async function writePlainRecords(storeName: string, records: Record<strin
   }
 }
 
+/** Keeps a cursor open in another database of the origin, until the browser closes that. */
+export async function holdCursor(): Promise<void> {
+  const database = await openDB("app", 1, {
+    upgrade: (created) => void created.createObjectStore("values").put(1, 1),
+  });
+  const transaction = database.transaction("values");
+  await transaction.store.openCursor();
+  const keepActive = async () => {
+    for (;;) {
+      await transaction.store.get(1);
+    }
+  };
+  void Promise.allSettled([keepActive(), transaction.done]);
+}
+
 /** Returns the first bytes of the seed of each key of a store. */
 export async function listKeySeeds(storeName: string): Promise<number[][]> {
   const seeds = [];

@@ -18,9 +18,11 @@ import {
   type Value,
 } from "../src/index.js";
 import { DirectoryStorage } from "../src/node.js";
+import { LocalState } from "../src/state/local-state.js";
+import { SyncState } from "../src/state/sync-state.js";
 import { EncodedNode } from "../src/wire/encoded-node.js";
-import { commitTransaction, createTree, syncDevice } from "./fixtures.js";
-import { createDirectory } from "./store-files.js";
+import { commitTransaction, createTree, openDevice, syncDevice } from "./fixtures.js";
+import { createDirectory, createSecret, listFilesWithText } from "./store-files.js";
 
 type Path = `/${string}`;
 
@@ -142,6 +144,96 @@ test("reads only the changed orders, and keeps every live query", async () => {
     expect([nodes.length, new Set(nodes.map(({ id }) => id)).size]).toEqual([3000, 3000]);
     expect(quantities).toEqual(quantities.toSorted((left, right) => left - right));
   }
+});
+
+test("keeps a large total across restarts, downloads, refusals and purges", async () => {
+  const { office, path, acme, bolt, openRep } = await createTree();
+  // A snapshot is JSON, which would escape these characters.
+  const secret = createSecret().replace(/["\\]/g, "x");
+  const orders = await commitTransaction(office, (tx) =>
+    Array.from({ length: 300 }, (_, index) =>
+      tx.insert(index < 150 ? acme : bolt, "", { status: index === 0 ? secret : "open" }),
+    ),
+  );
+  const lines: NodeId[] = [];
+  for (const part of [orders.slice(0, 100), orders.slice(100, 200), orders.slice(200)]) {
+    const insertLines = (tx: TransactionBuilder) =>
+      part.flatMap((order) =>
+        Array.from({ length: 40 }, () => tx.insert(order, "", { quantity: 1 })),
+      );
+    lines.push(...(await commitTransaction(office, insertLines)));
+  }
+  const [first, second] = [lines[40], lines[80]] as [NodeId, NodeId];
+  const directory = await createDirectory();
+  let rep = await openRep({}, await DirectoryStorage.open(directory));
+  const selectValues = vi.spyOn(EncodedNode.prototype, "selectValues");
+  onTestFinished(() => selectValues.mockRestore());
+  const query = { groupBy: ["../status"], sum: { units: "quantity" } };
+  const readTotal = () =>
+    rep
+      .read((reader) => reader.queryTotals(`${path}/*/*/*`, query))
+      .map(({ sums }) => Number(sums.units))
+      .sort();
+  const restart = async () => {
+    await rep.close();
+    rep = await openDevice({}, await DirectoryStorage.open(directory));
+    selectValues.mockClear();
+  };
+  await rep.transact((tx) => tx.set(first, "quantity", 6));
+  expect(readTotal()).toEqual([11_965, 40]);
+
+  await restart();
+  await commitTransaction(office, (tx) => tx.set(first, "quantity", 3));
+  await commitTransaction(office, (tx) => lines.slice(-1200).forEach((line) => tx.delete(line)));
+  expect(await syncDevice(rep)).toEqual(["refused"]);
+  await rep.transact((tx) => tx.delete(second));
+  await restart();
+
+  expect(readTotal()).toEqual([10_761, 40]);
+  expect(selectValues.mock.calls.length).toBeLessThan(200);
+  await commitTransaction(office, (tx) => tx.set(orders[0] ?? acme, "status", "open"));
+  await syncDevice(rep);
+  await rep.close();
+  expect(await listFilesWithText(directory, secret)).toContainEqual(
+    expect.stringMatching(/totals$/),
+  );
+  const local = new LocalState(await DirectoryStorage.open(directory));
+  const sum = () => local.read((reader) => reader.queryTotals(`${path}/*/*/*`, query));
+  await local.runExclusive(sum);
+  await new SyncState(local, false).tryPurgeFiles(local.store.state.homeKey, 1n);
+  await local.close();
+  expect(await listFilesWithText(directory, secret)).toEqual([]);
+  await restart();
+  expect(readTotal()).toEqual([10_801]);
+  expect(selectValues.mock.calls.length).toBeLessThan(200);
+});
+
+test("keeps no value of a total's condition after a purge", async () => {
+  const { office, path, acme, openRep } = await createTree();
+  const secret = createSecret().replace(/[^a-z0-9]/g, "x");
+  for (let orderCount = 0; orderCount < 3; orderCount++) {
+    await commitTransaction(office, (tx) => {
+      const order = tx.insert(acme, "");
+      Array.from({ length: 3500 }, () => tx.insert(order, ""));
+    });
+  }
+  const directory = await createDirectory();
+  await (await openRep({}, await DirectoryStorage.open(directory))).close();
+  const query = { where: [{ field: "phone", notEquals: secret }] };
+  const local = new LocalState(await DirectoryStorage.open(directory));
+  await local.runExclusive(() =>
+    local.read((reader) => reader.queryTotals(`${path}/*/*/*`, query)),
+  );
+
+  await new SyncState(local, false).tryPurgeFiles(local.store.state.homeKey, 1n);
+  await local.close();
+
+  expect(await listFilesWithText(directory, secret)).toEqual([]);
+  const rep = await openDevice({}, await DirectoryStorage.open(directory));
+  const selectValues = vi.spyOn(EncodedNode.prototype, "selectValues");
+  onTestFinished(() => selectValues.mockRestore());
+  expect(rep.read((reader) => reader.queryTotals(`${path}/*/*/*`, query))[0]?.count).toBe(10_500);
+  expect(selectValues.mock.calls.length).toBeLessThan(200);
 });
 
 test("live results equal a recomputation after random changes", async () => {

@@ -175,7 +175,7 @@ test.for([
     ...chunkLog,
     foldingVersion: parameters.foldingVersion,
   });
-  const cache = { readIndexRecord: () => Promise.resolve(toBinary(StoredIndexesSchema, stored)) };
+  const cache = { readRecord: () => Promise.resolve(toBinary(StoredIndexesSchema, stored)) };
 
   const indexes = await readIndexes({ cache, chunkLog } as unknown as DeviceStore);
 

@@ -88,7 +88,11 @@ export type Ending = {
   readonly observedHash?: ObservedHash | undefined;
   readonly observedNodes?: readonly NodeId[];
 } & (
-  | { readonly op: "delete" }
+  | {
+      readonly op: "delete";
+      /** Whether the view carried all fields and children in the subtree. */
+      readonly carriesSubtree?: boolean | undefined;
+    }
   | { readonly op: "merge"; readonly into: NodeId; readonly withChildren: boolean }
 );
 

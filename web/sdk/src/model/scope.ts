@@ -35,10 +35,10 @@ export class Scope {
   /** False for a mere ancestor of a subscription, and for an excluded node. */
   readonly carriesFields: boolean;
   readonly carriesAllChildren: boolean;
+  readonly carriesWholeSubtree: boolean;
   /** The rules that have reached their path, and so apply to children of any name. */
   readonly #reachedRules: Rule[] = [];
   readonly #rulesByNextName = new Map<string, Rule[]>();
-  readonly #isWholeSubtree: boolean;
 
   private constructor(rules: readonly Rule[]) {
     for (const rule of rules) {
@@ -53,7 +53,7 @@ export class Scope {
     }
     this.carriesFields = this.#reachedRules.length > 0;
     this.carriesAllChildren = this.#reachedRules.some((rule) => rule.depth > 0);
-    this.#isWholeSubtree = this.#reachedRules.some(
+    this.carriesWholeSubtree = this.#reachedRules.some(
       (rule) => rule.depth === Infinity && rule.exclusions.length === 0,
     );
   }
@@ -74,7 +74,7 @@ export class Scope {
 
   /** Returns the scope of the child called `name` (empty if unnamed), unless it is not carried. */
   findChild(name: string): Scope | undefined {
-    if (this.#isWholeSubtree) {
+    if (this.carriesWholeSubtree) {
       return this;
     }
     const rules = [

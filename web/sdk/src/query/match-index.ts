@@ -2,7 +2,7 @@ import { NomadtreeError } from "../model/errors.js";
 import type { NodeId } from "../model/ids.js";
 import { ChildIndex, createEntry, type IndexEntry } from "./child-index.js";
 import { selectPage, type ChildQuery } from "./child-query.js";
-import type { Accumulator, Match } from "./match-tree.js";
+import type { Accumulator, Match } from "./match-entries.js";
 
 const MAX_MATCH_COUNT = 1_000_000;
 /** Each update sorts the changes, and each merge copies the packed index. */

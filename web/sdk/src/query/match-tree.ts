@@ -1,39 +1,20 @@
-import { dequal } from "dequal";
 import { ROOT_ID, type NodeId } from "../model/ids.js";
 import type { Change, Overlay } from "../view/overlay.js";
 import { BASE_INCARNATION, getName, type ViewNode } from "../view/view-node.js";
 import { EncodedNode } from "../wire/encoded-node.js";
+import {
+  formatRow,
+  MatchEntries,
+  type Accumulator,
+  type Entry,
+  type Match,
+} from "./match-entries.js";
 import type { Row, Selection } from "./selection.js";
-
-export interface Match {
-  readonly id: NodeId;
-  readonly row: Row;
-}
-
-/** A query's result, which a `MatchTree` changes by one block of matches at a time. */
-export interface Accumulator<Block = unknown> {
-  /** A node can be added to its new block before its former block is removed. */
-  addMatches(matches: readonly Match[]): Block;
-  /** Takes a result of `addMatches` from an earlier update. */
-  removeBlock(block: Block): void;
-  finishUpdate(): void;
-}
-
-/** A block, or a node whose children are entries. A block without matches has no entry. */
-interface Entry {
-  readonly id: NodeId;
-  readonly level: number;
-  readonly incarnation: number;
-  readonly row: Row;
-  /** Undefined for a block. */
-  readonly children: Set<Entry> | undefined;
-  parent: Entry | undefined;
-  block: unknown;
-}
 
 /** A scanned subtree, with the matches that the accumulator does not have yet. */
 interface Scan {
   readonly entry: Entry;
+  readonly row: Row;
   readonly matches: Match[];
   readonly nodeCount: number;
 }
@@ -51,12 +32,14 @@ export class MatchTree<A extends Accumulator> {
   readonly #changedIds = new Set([ROOT_ID]);
   /** Those of them that can have lost a child. */
   readonly #changedParents = new Set<NodeId>();
-  readonly #entries = new Map<NodeId, Entry>();
+  readonly #entries: MatchEntries;
 
   constructor(
     private readonly selection: Selection,
     readonly accumulator: A,
-  ) {}
+  ) {
+    this.#entries = new MatchEntries(accumulator);
+  }
 
   get changedCount(): number {
     return this.#changedIds.size;
@@ -67,16 +50,29 @@ export class MatchTree<A extends Accumulator> {
     this.#changedParents.add(parent);
   }
 
-  update(overlay: Overlay): void {
-    if (this.#changedIds.size > 0) {
-      const { selection, accumulator } = this;
-      new Update(overlay, selection, accumulator, this.#entries, this.#changedParents).run(
-        this.#changedIds,
-      );
-      this.#changedIds.clear();
-      this.#changedParents.clear();
-      this.accumulator.finishUpdate();
+  /** Returns the number of nodes that it has read. */
+  update(overlay: Overlay): number {
+    if (this.#changedIds.size === 0) {
+      return 0;
     }
+    const { selection, accumulator } = this;
+    const update = new Update(overlay, selection, accumulator, this.#entries, this.#changedParents);
+    update.run(this.#changedIds);
+    this.#changedIds.clear();
+    this.#changedParents.clear();
+    accumulator.finishUpdate();
+    return update.readCount;
+  }
+
+  /** It follows `update`. Returns undefined for a tree that cannot be stored. */
+  serialize(overlay: Overlay): Uint8Array | undefined {
+    return this.#entries.serialize([...new Set(overlay.changeLog.flat())]);
+  }
+
+  /** Takes a result of `serialize`. The caller then records the later changes to the replica. */
+  restore(content: Uint8Array): void {
+    // The local changes of that view can be gone.
+    this.#entries.restore(content).forEach((id) => this.recordChange([id, id]));
   }
 }
 
@@ -85,6 +81,7 @@ export class MatchTree<A extends Accumulator> {
  * from the root. It attaches an entry again if that still describes its subtree.
  */
 class Update {
+  readCount = 0;
   readonly #markedIds = new Set<NodeId>();
   /** The root is the child of undefined. */
   readonly #markedChildren = new Map<NodeId | undefined, ViewNode[]>();
@@ -94,26 +91,30 @@ class Update {
     private readonly overlay: Overlay,
     private readonly selection: Selection,
     private readonly accumulator: Accumulator,
-    private readonly entries: Map<NodeId, Entry>,
+    private readonly entries: MatchEntries,
     private readonly changedParents: ReadonlySet<NodeId>,
   ) {}
 
   run(changedIds: ReadonlySet<NodeId>): void {
     changedIds.forEach((id) => this.#markLineage(id));
+    const listMarkedEntries = () =>
+      [...this.#markedIds].flatMap((id) => this.entries.find(id) ?? []);
+    // A changed block has a marked parent, or ends with an ancestor.
+    listMarkedEntries().forEach((entry) => this.entries.unpackBlocks(entry));
+    for (const entry of listMarkedEntries()) {
+      this.#detached.set(entry.id, entry);
+      entry.parent?.children?.delete(entry);
+    }
     for (const root of this.#markedChildren.get(undefined) ?? []) {
       this.#addScan(undefined, this.#visitNode(root, 0, this.selection.emptyRow));
     }
-    this.#detached.forEach((entry) => this.#removeSubtree(entry));
+    this.#detached.forEach((entry) => this.entries.removeSubtree(entry));
   }
 
   #markLineage(changedId: NodeId): void {
     for (let id: NodeId | undefined = changedId; id && !this.#markedIds.has(id);) {
       this.#markedIds.add(id);
-      const entry = this.entries.get(id);
-      if (entry) {
-        this.#detached.set(id, entry);
-        entry.parent?.children?.delete(entry);
-      }
+      this.readCount++;
       const node = this.overlay.findLiveNode(id);
       id = node?.position?.parent;
       if (node && !this.#markedChildren.get(id)?.push(node)) {
@@ -129,7 +130,7 @@ class Update {
       entry?.level !== level ||
       (!entry.children && this.#hasChangeBelow(node.id)) ||
       entry.incarnation !== getIncarnation(node) ||
-      !dequal(entry.row, row)
+      entry.rowText !== formatRow(row)
     ) {
       return this.#scanSubtree(node, level, row);
     }
@@ -140,7 +141,7 @@ class Update {
       }
     }
     // The count makes its parent keep it as an entry.
-    return { entry, matches: [], nodeCount: MAX_BLOCK_NODE_COUNT + 1 };
+    return { entry, row, matches: [], nodeCount: MAX_BLOCK_NODE_COUNT + 1 };
   }
 
   #hasChangeBelow(id: NodeId): boolean {
@@ -150,6 +151,7 @@ class Update {
   #scanSubtree(node: ViewNode | EncodedNode, level: number, row: Row): Scan {
     const { selection } = this;
     const { id } = node;
+    this.readCount++;
     const matches = selection.isMatch(level, row) ? [{ id, row }] : [];
     const children = selection.canHaveMatchBelow(level, row)
       ? selection.listChildren(this.overlay, id, level)
@@ -160,10 +162,11 @@ class Update {
       id,
       level,
       incarnation: getIncarnation(node),
-      row,
+      rowText: "",
       children: nodeCount > MAX_BLOCK_NODE_COUNT ? new Set() : undefined,
       parent: undefined,
       block: undefined,
+      packedBlocks: undefined,
     };
     for (const scan of scans) {
       if (entry.children) {
@@ -172,29 +175,20 @@ class Update {
         matches.push(...scan.matches);
       }
     }
-    return { entry, matches, nodeCount };
+    if (entry.children) {
+      this.entries.packBlocks(entry);
+    }
+    return { entry, row, matches, nodeCount };
   }
 
-  #addScan(parent: Entry | undefined, { entry, matches }: Scan): void {
+  #addScan(parent: Entry | undefined, { entry, row, matches }: Scan): void {
     if (matches.length > 0) {
       entry.block = this.accumulator.addMatches(matches);
     }
     if (entry.block !== undefined || entry.children) {
-      this.entries.set(entry.id, entry);
-      entry.parent = parent;
-      parent?.children?.add(entry);
+      entry.rowText = formatRow(row);
+      this.entries.attach(entry, parent);
     }
-  }
-
-  #removeSubtree(entry: Entry): void {
-    // A scan can have made a new entry for the same node.
-    if (this.entries.get(entry.id) === entry) {
-      this.entries.delete(entry.id);
-    }
-    if (entry.block !== undefined) {
-      this.accumulator.removeBlock(entry.block);
-    }
-    entry.children?.forEach((child) => this.#removeSubtree(child));
   }
 }
 

@@ -1,9 +1,11 @@
+import type { NodeId } from "../model/ids.js";
 import type { ChangedIds } from "../store/replica.js";
 import type { Change, Overlay } from "../view/overlay.js";
 import { listIndexFields, type ChildQuery } from "./child-query.js";
 import { parseConditions, type FieldCondition, type ParsedCondition } from "./field-condition.js";
 import { MatchIndex } from "./match-index.js";
-import { MatchTree, type Accumulator } from "./match-tree.js";
+import type { Accumulator } from "./match-entries.js";
+import { MatchTree } from "./match-tree.js";
 import { checkOptions, toList } from "./options.js";
 import { Selection } from "./selection.js";
 import { parseTotalsQuery, Totals, type TotalsGroup, type TotalsQuery } from "./totals.js";
@@ -21,6 +23,23 @@ interface Plan {
   readonly conditions: readonly ParsedCondition[];
 }
 
+/** Keeps the states of queries across restarts. */
+export interface SnapshotStore {
+  /** Returns the content, and the nodes that downloads have changed since, with their parents. */
+  findSnapshot(key: string): { content: Uint8Array; changedIds: Iterable<NodeId> } | undefined;
+  /** @param serialize returns a state that is current with the replica, or undefined */
+  putSnapshot(key: string, serialize: () => Uint8Array | undefined): void;
+}
+
+interface QueryState {
+  readonly tree: MatchTree<Accumulator>;
+  /** About how many nodes the query would read after a restart. */
+  unstoredCount: number;
+  isStored: boolean;
+}
+
+/** A query that would read more nodes after a restart is stored. */
+const MAX_UNSTORED_COUNT = 10_000;
 /** After more changes than these, a query starts anew. */
 const MAX_CHANGED_ID_COUNT = 200_000;
 const MAX_UNWATCHED_QUERY_COUNT = 4;
@@ -34,18 +53,35 @@ const NODE_QUERY_KEYS = "where search searchFields orderBy descending min max li
  */
 export class QueryCache {
   /** The least recently used comes first. */
-  readonly #trees = new Map<string, MatchTree<Accumulator>>();
+  readonly #states = new Map<string, QueryState>();
   #changeLog: readonly Change[] = [];
   #changeLogOffset = 0;
 
   /** @param isWatched whether a live query uses the state with that key */
-  constructor(private readonly isWatched: (key: string) => boolean) {}
+  constructor(
+    private readonly isWatched: (key: string) => boolean,
+    private readonly snapshots?: SnapshotStore,
+  ) {}
 
   markChanged(ids: ChangedIds): void {
     if (ids === "all") {
-      this.#trees.clear();
-    } else if (this.#trees.size > 0) {
-      this.#recordChanges(Array.from(ids, (id) => [id, id]));
+      this.#states.clear();
+    } else if (this.#states.size > 0) {
+      const changes = toChanges(ids);
+      this.#states.forEach((state) => (state.unstoredCount += changes.length));
+      this.#recordChanges(changes);
+    }
+  }
+
+  /** Writes the snapshots again, after an erasure has deleted them. */
+  replaceSnapshots(getOverlay: () => Overlay): void {
+    for (const [key, state] of [...this.#states].filter(([, { isStored }]) => isStored)) {
+      const overlay = getOverlay();
+      this.#followChangeLog(overlay.changeLog);
+      if (this.#states.has(key)) {
+        state.unstoredCount = Infinity;
+        this.#updateState(overlay, key, state);
+      }
     }
   }
 
@@ -71,8 +107,8 @@ export class QueryCache {
 
   /** A live query calls it only after its run, because it collects its keys anew in each. */
   evictQueries(): void {
-    const keys = [...this.#trees.keys()].filter((key) => !this.isWatched(key));
-    keys.slice(0, -MAX_UNWATCHED_QUERY_COUNT).forEach((key) => this.#trees.delete(key));
+    const keys = [...this.#states.keys()].filter((key) => !this.isWatched(key));
+    keys.slice(0, -MAX_UNWATCHED_QUERY_COUNT).forEach((key) => this.#states.delete(key));
   }
 
   #updateTree<A extends Accumulator>(
@@ -83,25 +119,50 @@ export class QueryCache {
   ): A {
     this.#followChangeLog(overlay.changeLog);
     const key = JSON.stringify(plan);
-    const tree =
-      this.#trees.get(key) ??
-      new MatchTree(new Selection(plan.pattern, plan.fields, plan.conditions), createAccumulator());
+    const state = this.#states.get(key) ?? this.#createState(key, plan, createAccumulator());
     usedKeys?.add(key);
-    // It stays removed if the update throws.
-    this.#trees.delete(key);
-    tree.update(overlay);
-    this.#trees.set(key, tree);
+    this.#updateState(overlay, key, state);
     if (!usedKeys) {
       this.evictQueries();
     }
-    return tree.accumulator as A;
+    return state.tree.accumulator as A;
+  }
+
+  #updateState(overlay: Overlay, key: string, state: QueryState): void {
+    // It stays removed if the update throws.
+    const isNew = !this.#states.delete(key);
+    const readCount = state.tree.update(overlay);
+    this.#states.set(key, state);
+    // Local changes do not count, so that no save waits for a snapshot.
+    state.unstoredCount += isNew ? readCount : 0;
+    if (state.unstoredCount > MAX_UNSTORED_COUNT) {
+      this.snapshots?.putSnapshot(key, () => state.tree.serialize(overlay));
+      state.unstoredCount = 0;
+      state.isStored = true;
+    }
+  }
+
+  #createState(
+    key: string,
+    { pattern, fields, conditions }: Plan,
+    accumulator: Accumulator,
+  ): QueryState {
+    const tree = new MatchTree(new Selection(pattern, fields, conditions), accumulator);
+    const snapshot = this.snapshots?.findSnapshot(key);
+    if (snapshot) {
+      tree.restore(snapshot.content);
+      [...toChanges(snapshot.changedIds), ...this.#changeLog].forEach((change) =>
+        tree.recordChange(change),
+      );
+    }
+    return { tree, unstoredCount: 0, isStored: snapshot !== undefined };
   }
 
   #recordChanges(changes: readonly Change[]): void {
-    for (const [key, tree] of this.#trees) {
+    for (const [key, { tree }] of this.#states) {
       changes.forEach((change) => tree.recordChange(change));
       if (tree.changedCount > MAX_CHANGED_ID_COUNT) {
-        this.#trees.delete(key);
+        this.#states.delete(key);
       }
     }
   }
@@ -115,4 +176,8 @@ export class QueryCache {
     this.#recordChanges(log.slice(this.#changeLogOffset));
     this.#changeLogOffset = log.length;
   }
+}
+
+function toChanges(ids: Iterable<NodeId>): Change[] {
+  return Array.from(ids, (id) => [id, id]);
 }

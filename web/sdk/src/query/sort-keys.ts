@@ -2,6 +2,9 @@
 import { Decimal } from "../model/decimal.js";
 import type { Value } from "../model/values.js";
 
+/** Increment it when `foldText` or `foldSearchText` changes, so that nothing stored is used. */
+export const FOLDING_VERSION = 1;
+
 /** The lower-case Latin and Greek letters that have variants which NFKD does not separate. */
 const BASE_LETTERS: Record<string, string | undefined> = {
   ß: "ss",

@@ -1,9 +1,9 @@
 import { Decimal } from "../model/decimal.js";
 import { checkFormat } from "../model/errors.js";
-import { createLiveReference, isReference, type Value } from "../model/values.js";
+import { createLiveReference, isReference, type Reference, type Value } from "../model/values.js";
 import { NODE_NAME } from "./child-query.js";
 import { parseConditions, type FieldCondition } from "./field-condition.js";
-import type { Accumulator, Match } from "./match-tree.js";
+import type { Accumulator, AccumulatorCodec, Match } from "./match-entries.js";
 import { checkOptions, checkString, toList } from "./options.js";
 import type { Row } from "./selection.js";
 import { joinSearchTexts, listSearchWords, toSortKey } from "./sort-keys.js";
@@ -51,6 +51,10 @@ interface Group {
   readonly total: Total;
 }
 
+/** A decimal is in a list. */
+type ValueJson = string | boolean | null | Reference | [string];
+type SubtotalJson = [key: ValueJson[], count: number, invalidCount: number, ...sums: string[]];
+
 export function parseTotalsQuery(query: TotalsQuery) {
   checkOptions("the query", query, ["where", "search", "searchFields", "groupBy", "sum"]);
   const groupFields = toList("groupBy", query.groupBy).map((entry) => {
@@ -95,6 +99,14 @@ export class Totals implements Accumulator<Subtotal[]> {
   readonly #groups = new Map<string, Group>();
   #sortedGroups: Group[] = [];
 
+  readonly codec: AccumulatorCodec<Subtotal[]> = {
+    encodeBlock: (block) => block.map(encodeSubtotal),
+    decodeBlock: (json) => (json as SubtotalJson[]).map((each) => this.#decodeSubtotal(each)),
+    encodeResult: () =>
+      this.#sortedGroups.map((group) => encodeSubtotal({ ...group.total, group })),
+    restoreResult: (json) => this.codec.decodeBlock(json).forEach((each) => addSubtotal(each, 1)),
+  };
+
   constructor(private readonly query: ReturnType<typeof parseTotalsQuery>) {
     if (query.groupFields.length === 0) {
       this.#getGroup([]);
@@ -118,9 +130,14 @@ export class Totals implements Accumulator<Subtotal[]> {
 
   addMatches(matches: readonly Match[]): Subtotal[] {
     const subtotals = new Map<Group, Subtotal>();
+    let last: { row: Row; group: Group } | undefined;
     for (const { row } of matches) {
       if (this.#containsWords(row)) {
-        const group = this.#getGroup(row);
+        // Most keys are inherited from one ancestor.
+        if (!last || this.query.groupFields.some((_, index) => row[index] !== last?.row[index])) {
+          last = { row, group: this.#getGroup(row) };
+        }
+        const { group } = last;
         const subtotal = subtotals.get(group) ?? {
           group,
           sums: this.#createSums(),
@@ -178,6 +195,12 @@ export class Totals implements Accumulator<Subtotal[]> {
     return group;
   }
 
+  #decodeSubtotal([key, count, invalidCount, ...sums]: SubtotalJson): Subtotal {
+    const row = key.map((json) => (Array.isArray(json) ? Decimal.from(json[0]) : json));
+    const group = this.#getGroup(row);
+    return { group, count, invalidCount, sums: sums.map((sum) => Decimal.from(sum)) };
+  }
+
   #createSums(): Decimal[] {
     return this.query.sums.map(() => Decimal.ZERO);
   }
@@ -198,6 +221,13 @@ export class Totals implements Accumulator<Subtotal[]> {
     subtotal.count++;
     subtotal.invalidCount += invalidCount;
   }
+}
+
+function encodeSubtotal({ group, count, invalidCount, sums }: Subtotal): SubtotalJson {
+  const key = group.key.map((value): ValueJson =>
+    value instanceof Decimal ? [value.toString()] : value,
+  );
+  return [key, count, invalidCount, ...sums.map(String)];
 }
 
 function addSubtotal({ group, sums, count, invalidCount }: Subtotal, sign: 1 | -1): void {

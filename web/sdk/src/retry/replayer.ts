@@ -320,7 +320,9 @@ class Attempt {
   #createConsentToken(index: number, operation: Operation): string {
     // The list of observed nodes changes with the watermark although the view displays the same.
     const properties = Object.entries(observeOperation(this.draft.view.overlay, operation))
-      .filter(([key, value]) => key !== "observedNodes" && value !== undefined)
+      .filter(
+        ([key, value]) => !["observedNodes", "carriesSubtree"].includes(key) && value !== undefined,
+      )
       .sort(([left], [right]) => (left < right ? -1 : 1));
     return `${index}-${hashValue(JSON.stringify(properties))}`;
   }

@@ -1,6 +1,7 @@
 import { dequal } from "dequal";
 import type { ChunkLog } from "../generated/nomadtree/web/store_pb.js";
-import { toTimestamp } from "../model/ids.js";
+import { toTimestamp, type NodeId } from "../model/ids.js";
+import { findCreatedNode, listNodes } from "../model/operation.js";
 import { Scope } from "../model/scope.js";
 import type { SubjectSelection } from "../model/token-subject.js";
 import type { Commit, ResolvedRefusal, Verdict } from "../model/transaction.js";
@@ -18,6 +19,7 @@ import {
 } from "../store/replica.js";
 import type { Storage } from "../store/storage.js";
 import { writeIndexes } from "../store/stored-indexes.js";
+import { StoredTotals } from "../store/stored-totals.js";
 import { listStoreNames, openSubjectStore, recordLastSubject } from "../store/subject-stores.js";
 import { LocalView } from "../view/local-view.js";
 import { OverlayReader, type Dependencies } from "../view/tree-reader.js";
@@ -62,7 +64,8 @@ export class LocalState {
     (query, dependencies) => this.read(query, dependencies),
     this.#dispatch,
   );
-  readonly #queries = new QueryCache((key) => this.liveQueries.usesQueryKey(key));
+  readonly #totals: StoredTotals = new StoredTotals(this);
+  readonly #queries = new QueryCache((key) => this.liveQueries.usesQueryKey(key), this.#totals);
   store: DeviceStore;
   outbox: Outbox;
   #replica: Replica = new MemoryReplica();
@@ -178,6 +181,12 @@ export class LocalState {
     return rewriteReplica(this.store, this.replica, (replica) => this.setReplica(replica));
   }
 
+  /** Stores the indexes and totals that an erasure has deleted. The caller is inside `runExclusive`. */
+  async rewriteQueries(): Promise<void> {
+    this.#queries.replaceSnapshots(() => this.getView().overlay);
+    await this.#writeQueries();
+  }
+
   /** Checks a part of the replica, and drops a damaged one. The caller is inside `runExclusive`. */
   async verifyReplica(): Promise<void> {
     try {
@@ -257,12 +266,17 @@ export class LocalState {
 
   #queueIndexWrite(): void {
     const isDue = this.replica.indexes.isStoreDue && !this.isReplicaUnreadable;
-    if (this.store.cache && isDue && !this.#isIndexWriteQueued) {
+    if (this.store.cache && (isDue || this.#totals.isWriteDue) && !this.#isIndexWriteQueued) {
       this.#isIndexWriteQueued = true;
-      this.runExclusive(() => writeIndexes(this.store, this.replica))
+      this.runExclusive(() => this.#writeQueries())
         .catch(() => undefined)
         .finally(() => (this.#isIndexWriteQueued = false));
     }
+  }
+
+  async #writeQueries(): Promise<void> {
+    await writeIndexes(this.store, this.replica);
+    await this.#totals.write();
   }
 
   #queueCatchUp(): void {
@@ -284,6 +298,7 @@ export class LocalState {
     const isSameSubject = store.name === this.store.name;
     const isContinued = isSameSubject && !this.#isReloadDue;
     const former = this.replica;
+    const loadingTotals = this.#totals.load(store);
     // It comes first, because it can write the state of an interrupted download.
     const loaded: LoadedReplica = this.#isUnreadable(store.chunkLog)
       ? { apply: () => "unreadable" }
@@ -294,6 +309,7 @@ export class LocalState {
         throw error;
       },
     );
+    await loadingTotals;
 
     const result = loaded.apply();
     if (result === "unreadable") {
@@ -322,6 +338,7 @@ export class LocalState {
     this.publishRebuild(cause, isSameScope ? changedIds : "all", verdicts);
     if (!isContinued || !wasLoaded) {
       await this.#tryMigrateReplica();
+      await this.replica.preloadNodes?.(listViewNodes(outbox));
     }
   }
 
@@ -396,6 +413,15 @@ export class LocalState {
     view.keepChanges();
     return view;
   }
+}
+
+/** Returns the nodes that building a view looks up. */
+function listViewNodes({ uncovered, pending }: Outbox): NodeId[] {
+  return [...uncovered, ...pending].flatMap(({ transaction: { id, operations } }) =>
+    operations.flatMap((operation, index) =>
+      listNodes(operation).concat(findCreatedNode(id, index, operation) ?? []),
+    ),
+  );
 }
 
 function clearReplica(store: DeviceStore): Promise<void> {

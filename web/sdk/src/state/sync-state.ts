@@ -97,7 +97,7 @@ export class SyncState {
     const subject = parseSubject(token);
     return this.#runExclusive(
       async () => {
-        const { outbox, store } = this.local;
+        const { outbox, store, storage } = this.local;
         if (subject !== "" && subject !== store.state.subject) {
           return undefined;
         }
@@ -111,7 +111,10 @@ export class SyncState {
           cursor,
           resumeToken,
           rulesDigest: store.state.rules?.digest ?? 0n,
-          erasures: { revision: store.state.erasureRevision },
+          erasures: {
+            revision: store.state.erasureRevision,
+            hasUnerasableCopy: storage.hasUnerasableCopy,
+          },
           ...position,
           failedNonces: entries
             .filter(({ verdict }) => verdict && verdict.status !== "committed")
@@ -225,7 +228,7 @@ export class SyncState {
         return false;
       }
       await store.write({ state: { erasureRevision } });
-      await writeIndexes(store, this.local.replica);
+      await this.local.rewriteQueries();
       return true;
     });
   }

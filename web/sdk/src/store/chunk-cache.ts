@@ -3,9 +3,13 @@ import { concatBytes } from "@noble/hashes/utils.js";
 import { formatKey } from "../model/ids.js";
 import type { Cache, Storage } from "./storage.js";
 
+type Bytes = Uint8Array<ArrayBuffer>;
+
 const DIGEST_BYTES = 32;
+const CIPHER = "AES-GCM";
+const IV_BYTES = 12;
 /** It follows the keys of all chunks, so `retainRange` deletes it too. */
-const INDEX_KEY = "indexes";
+export const INDEX_KEY = "indexes";
 /** The keys of the replica's SQLite files follow it. */
 const END_KEY = "j";
 
@@ -14,7 +18,10 @@ export function formatCacheName(storeName: string): string {
   return storeName === "" ? "replica" : `replica-${storeName}`;
 }
 
-/** The chunk records and the index record of one store in a `Cache`, each after its SHA-256. */
+/**
+ * The chunk records of one store, and the records of its queries, in a `Cache`. Each is encrypted
+ * with its `cipherKey`, or follows its SHA-256 if that is empty.
+ */
 export class ChunkCache {
   private constructor(private readonly cache: Cache) {}
 
@@ -24,25 +31,30 @@ export class ChunkCache {
   }
 
   /** Leaves out the records that are missing or damaged. */
-  readRecords(firstIndex: bigint, endIndex: bigint): Promise<Uint8Array[]> {
-    return this.#readRange(formatKey(firstIndex), formatKey(endIndex));
+  readRecords(firstIndex: bigint, endIndex: bigint, cipherKey: Uint8Array): Promise<Uint8Array[]> {
+    return this.#readRange(formatKey(firstIndex), formatKey(endIndex), cipherKey);
   }
 
-  writeRecords(firstIndex: bigint, records: readonly Uint8Array[]): Promise<void> {
+  writeRecords(
+    firstIndex: bigint,
+    records: readonly Uint8Array[],
+    cipherKey: Uint8Array,
+  ): Promise<void> {
     return this.#write(
       records.map((record, offset) => [formatKey(firstIndex + BigInt(offset)), record]),
+      cipherKey,
     );
   }
 
   /** Returns undefined if the record is missing or damaged. */
-  async readIndexRecord(): Promise<Uint8Array | undefined> {
-    return (await this.#readRange(INDEX_KEY, END_KEY))[0];
+  async readRecord(key: string, cipherKey: Uint8Array): Promise<Uint8Array | undefined> {
+    return (await this.#readRange(key, `${key}!`, cipherKey))[0];
   }
 
   /** Replaces the record. If that fails, the former one is gone too. */
-  async writeIndexRecord(record: Uint8Array): Promise<void> {
-    await this.cache.deleteRange(INDEX_KEY, END_KEY);
-    await this.#write([[INDEX_KEY, record]]);
+  async replaceRecord(key: string, record: Uint8Array, cipherKey: Uint8Array): Promise<void> {
+    await this.cache.deleteRange(key, `${key}!`);
+    await this.#write([[key, record]], cipherKey);
   }
 
   /** Deletes all other records, including those that a crash or a failed write has left. */
@@ -55,31 +67,60 @@ export class ChunkCache {
     return this.cache.erase();
   }
 
-  async #readRange(firstKey: string, endKey: string): Promise<Uint8Array[]> {
-    const values = await this.cache.readRange(firstKey, endKey);
+  async #readRange(firstKey: string, endKey: string, cipherKey: Uint8Array): Promise<Uint8Array[]> {
     const records = [];
-    for (const value of values) {
-      const record = value.subarray(DIGEST_BYTES);
-      if ((await computeDigest(record)).every((byte, index) => byte === value[index])) {
-        records.push(record);
-      }
+    for (const value of await this.cache.readRange(firstKey, endKey)) {
+      records.push(await decodeRecord(value as Bytes, cipherKey));
     }
-    return records;
+    return records.filter((record) => record !== undefined);
   }
 
-  async #write(records: readonly [string, Uint8Array][]): Promise<void> {
+  async #write(records: readonly [string, Uint8Array][], cipherKey: Uint8Array): Promise<void> {
     const values = new Map<string, Uint8Array>();
     for (const [key, record] of records) {
-      values.set(key, concatBytes(await computeDigest(record), record));
+      values.set(key, await encodeRecord(record as Bytes, cipherKey));
     }
     await this.cache.write(values);
   }
 }
 
-/** The native digest is many times faster than one in JavaScript. React Native lacks it. */
-async function computeDigest(bytes: Uint8Array): Promise<Uint8Array> {
-  if (!("subtle" in crypto)) {
-    return sha256(bytes);
+async function encodeRecord(record: Bytes, cipherKey: Uint8Array): Promise<Uint8Array> {
+  if (cipherKey.length === 0) {
+    return concatBytes(await computeDigest(record), record);
   }
-  return new Uint8Array(await crypto.subtle.digest("SHA-256", bytes as Uint8Array<ArrayBuffer>));
+  const iv = crypto.getRandomValues(new Uint8Array(IV_BYTES));
+  const ciphertext = await crypto.subtle.encrypt(
+    { name: CIPHER, iv },
+    await importKey(cipherKey),
+    record,
+  );
+  return concatBytes(iv, new Uint8Array(ciphertext));
+}
+
+/** Returns undefined if `value` is damaged, or has another key. */
+async function decodeRecord(value: Bytes, cipherKey: Uint8Array): Promise<Uint8Array | undefined> {
+  if (cipherKey.length === 0) {
+    const record = value.subarray(DIGEST_BYTES);
+    return (await computeDigest(record)).every((byte, index) => byte === value[index])
+      ? record
+      : undefined;
+  }
+  const algorithm = { name: CIPHER, iv: value.subarray(0, IV_BYTES) };
+  return crypto.subtle
+    .decrypt(algorithm, await importKey(cipherKey), value.subarray(IV_BYTES))
+    .then(
+      (record) => new Uint8Array(record),
+      () => undefined,
+    );
+}
+
+function importKey(cipherKey: Uint8Array): Promise<CryptoKey> {
+  return crypto.subtle.importKey("raw", cipherKey as Bytes, CIPHER, false, ["encrypt", "decrypt"]);
+}
+
+/** The native digest is many times faster than one in JavaScript. React Native lacks it. */
+async function computeDigest(bytes: Bytes): Promise<Uint8Array> {
+  return "subtle" in crypto
+    ? new Uint8Array(await crypto.subtle.digest("SHA-256", bytes))
+    : sha256(bytes);
 }

@@ -1,4 +1,5 @@
 import { create, fromBinary, toBinary } from "@bufbuild/protobuf";
+import { randomBytes } from "@noble/hashes/utils.js";
 import { dequal } from "dequal";
 import { DeviceStateSchema, type DeviceState } from "../generated/nomadtree/client/store_pb.js";
 import { OutboxEndSchema, type OutboxEnd } from "../generated/nomadtree/client/stored_state_pb.js";
@@ -26,6 +27,8 @@ const FIRST_CHECKSUM_VERSION = 3;
 /** The `unverifiedSequence` of a store without checksums, until its outbox is loaded. */
 export const UNKNOWN_SEQUENCE = 2n ** 64n - 1n;
 const CHECKSUM_BATCH_SIZE = 256;
+const CHUNK_KEY_BYTES = 32;
+const NO_KEY = new Uint8Array();
 
 /** One atomic write. */
 export interface StoreWrite {
@@ -70,6 +73,7 @@ export class DeviceStore {
   #stateRecord: Uint8Array | undefined;
   #revision = 0n;
   #firstCachedIndex = 0n;
+  #chunkKey: Uint8Array = NO_KEY;
   readonly cache: ChunkCache | undefined;
   readonly files: ReplicaFiles | undefined;
 
@@ -91,6 +95,12 @@ export class DeviceStore {
 
   get #stateKey(): string {
     return this.#getKey("state");
+  }
+
+  /** The `cipherKey` of the records of queries. An erasure replaces it. */
+  get queryKey(): Uint8Array {
+    const { fileKey } = this.chunkLog;
+    return this.storage.keepsDeletedValues && fileKey.length > 0 ? fileKey : this.#chunkKey;
   }
 
   /** Returns whether both are the same store, and no write separates them. */
@@ -144,7 +154,7 @@ export class DeviceStore {
       for (let last = lastSequence; last >= first.sequence; last -= BigInt(CHECKSUM_BATCH_SIZE)) {
         const batch = await this.#entryRecords.createChecksumBatch(last, CHECKSUM_BATCH_SIZE);
         // It fails if the outbox needs the reserve.
-        await this.cache?.writeRecords(0n, []);
+        await this.cache?.writeRecords(0n, [], NO_KEY);
         await this.storage.write(batch, precondition, { isSave: true });
       }
     });
@@ -205,6 +215,9 @@ export class DeviceStore {
     }
     // A write can discard the staged chunks of format 1.
     const firstCachedIndex = getLower(this.#firstCachedIndex, firstNewIndex);
+    const keepsChunks = chunkLog.firstIndex < getLower(this.chunkLog.endIndex, firstNewIndex);
+    const hasNewKey = this.storage.keepsDeletedValues && write.chunkLog && !keepsChunks;
+    const chunkKey = hasNewKey ? randomBytes(CHUNK_KEY_BYTES) : this.#chunkKey;
 
     const device = { ...this.state, ...write.state };
     const revision = drawKey();
@@ -215,6 +228,7 @@ export class DeviceStore {
       device,
       chunkLog,
       firstCachedIndex,
+      chunkKey,
       outboxEnd,
     });
     const stateRecord = addChecksum(toBinary(StoreStateSchema, stored));
@@ -232,7 +246,7 @@ export class DeviceStore {
     try {
       await callStorage("write", async () => {
         if (records.length > 0) {
-          await this.cache?.writeRecords(firstNewIndex, records);
+          await this.cache?.writeRecords(firstNewIndex, records, chunkKey);
         }
         await this.#writeRecords(batch, chunkDeletions, records.length === 0, options);
       });
@@ -242,6 +256,7 @@ export class DeviceStore {
       this.#storedIdentity = identity;
       this.chunkLog = chunkLog;
       this.#firstCachedIndex = firstCachedIndex;
+      this.#chunkKey = chunkKey;
       this.#revision = revision;
       this.#stateRecord = stateRecord;
       write.onCommit?.();
@@ -315,7 +330,7 @@ export class DeviceStore {
   async #readChunkRecords(firstIndex: bigint, endIndex: bigint): Promise<Uint8Array[]> {
     const recordEndIndex = this.#limitToRecords(endIndex);
     if (recordEndIndex <= firstIndex) {
-      return (await this.cache?.readRecords(firstIndex, endIndex)) ?? [];
+      return (await this.cache?.readRecords(firstIndex, endIndex, this.#chunkKey)) ?? [];
     }
     const records = await this.storage.readRange(
       this.#getChunkKey(firstIndex),
@@ -357,6 +372,7 @@ export class DeviceStore {
     }
     this.chunkLog = chunkLog ?? this.chunkLog;
     this.#firstCachedIndex = formatVersion === 1 ? this.chunkLog.endIndex : firstCachedIndex;
+    this.#chunkKey = stored.chunkKey;
     this.#revision = revision;
     this.outboxEnd = outboxEnd;
     this.#storedIdentity =

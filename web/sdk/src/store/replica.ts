@@ -22,6 +22,10 @@ export interface Replica {
   countChildren(parent: NodeId): number;
   /** Yields all nodes, a few thousand at a time. */
   listNodePages(): Iterable<EncodedNode[]>;
+  /** Makes the next reads of those nodes and their ancestors faster. It ignores a failure. */
+  preloadNodes?(ids: Iterable<NodeId>): Promise<void>;
+  /** Returns what has changed since that version of its file. */
+  readChangedIds?(fileVersion: number): ChangedIds;
   /** Checks a part of the stored nodes for damage. */
   verifyNextNodes?(): void;
   close?(): void;

@@ -43,6 +43,8 @@ export interface Cache {
 export interface Storage {
   /** Whether opening found damage that can include the last write. The device reports and resets it. */
   hasLostLastWrite?: boolean;
+  /** Whether its files can keep the deleted values of a cache, which must then be encrypted. */
+  readonly keepsDeletedValues?: boolean;
 
   read(key: string): Promise<Uint8Array | undefined>;
 
@@ -103,6 +105,11 @@ export interface Storage {
   tryPurgeFiles?(keyPrefix: string): Promise<boolean>;
   /** Returns whether `eraseDeleted` has kept such pages. */
   hasPendingErasure?(): Promise<boolean>;
+  /**
+   * Whether the files can have former records that the storage can neither remove nor look for. The
+   * report of each erasure then lists the store as pending.
+   */
+  readonly hasUnerasableCopy?: boolean;
 
   close(): Promise<void>;
 }

@@ -1,15 +1,14 @@
 /** Keeps the indexes of queries beside the replica, so that opening a store need not build them. */
 import { create, fromBinary, toBinary } from "@bufbuild/protobuf";
 import { StoredIndexesSchema, type StoredIndexes } from "../generated/nomadtree/web/store_pb.js";
+import { FOLDING_VERSION } from "../query/sort-keys.js";
+import { INDEX_KEY } from "./chunk-cache.js";
 import { ignoreStoreFailure, type DeviceStore } from "./device-store.js";
 import type { Replica } from "./replica.js";
 
-/** Increment it when `foldText` or `foldSearchText` changes. */
-const FOLDING_VERSION = 1;
-
 /** Returns undefined unless the indexes belong to the store's log. It ignores a failure. */
 export async function readIndexes(store: DeviceStore): Promise<StoredIndexes | undefined> {
-  const record = await store.cache?.readIndexRecord().catch(() => undefined);
+  const record = await store.cache?.readRecord(INDEX_KEY, store.queryKey).catch(() => undefined);
   const stored = record && fromBinary(StoredIndexesSchema, record);
   const { generation, appliedEndIndex } = store.chunkLog;
   const isUsable =
@@ -41,7 +40,7 @@ export async function writeIndexes(store: DeviceStore, replica: Replica): Promis
       foldingVersion: FOLDING_VERSION,
     });
     await store.cache
-      .writeIndexRecord(toBinary(StoredIndexesSchema, message))
+      .replaceRecord(INDEX_KEY, toBinary(StoredIndexesSchema, message), store.queryKey)
       .catch(() => undefined);
   }
 }

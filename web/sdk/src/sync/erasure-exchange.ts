@@ -101,7 +101,7 @@ export class ErasureExchange {
       homeKey: this.request.homeKey,
       epoch,
       skipDownload: true,
-      erasures: { revision, records },
+      erasures: { revision, records, hasUnerasableCopy: this.request.erasures?.hasUnerasableCopy },
     });
     const body = toBinary(api.SyncRequestSchema, request);
     const call = { ...this.call, uploadMillis: this.link.getUploadMillis(body.length) };

@@ -24,6 +24,8 @@ export interface RequestOptions {
 export interface Endpoint {
   readonly options: ClientOptions;
   urlIndex: number;
+  /** Half of the clients move down the list, so that a failed node's go to two others. */
+  readonly isReversed: boolean;
 }
 
 export const DEFAULT_TIMEOUT_MILLIS = 30_000;
@@ -43,7 +45,11 @@ const OVERLOAD_BACKOFF_FACTOR = 5;
 const MAX_OVERLOAD_BACKOFF_MILLIS = 10_000;
 
 export function createEndpoint(options: ClientOptions): Endpoint {
-  return { options, urlIndex: Math.floor(Math.random() * 2 ** 30) };
+  return {
+    options,
+    urlIndex: Math.floor(Math.random() * 2 ** 30),
+    isReversed: Math.random() >= 0.5,
+  };
 }
 
 /**
@@ -169,7 +175,7 @@ export class Failover {
       // After a failure, the cause is more probably the link or an overload.
       nextUrl:
         urls.length > 1 && this.#failureCount === 0 && this.timeoutCount < urls.length
-          ? urls[(urlIndex + computeStride(urls.length)) % urls.length]
+          ? urls[(urlIndex + this.#computeStep()) % urls.length]
           : undefined,
       tokenNumber: drawTokenNumber(),
       token: await this.#getToken(signal),
@@ -232,8 +238,13 @@ export class Failover {
   /** Concurrent operations that fail on one node advance the shared index only once. */
   #leaveNode(): void {
     if (this.endpoint.urlIndex === this.#calledUrlIndex) {
-      this.endpoint.urlIndex += computeStride(this.#urlCount);
+      this.endpoint.urlIndex += this.#computeStep();
     }
+  }
+
+  #computeStep(): number {
+    const stride = computeStride(this.#urlCount);
+    return this.endpoint.isReversed && this.#urlCount > 1 ? this.#urlCount - stride : stride;
   }
 
   /**

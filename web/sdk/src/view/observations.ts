@@ -37,7 +37,12 @@ export function observeOperation(overlay: Overlay, operation: Operation): Operat
       const observedNodes = losses
         .map(({ node }) => node)
         .filter((node) => includesAll || overlay.isPositionedByAuthor(node));
-      return { ...operation, observedHash: hashLosses(losses), observedNodes };
+      const observed = { ...operation, observedHash: hashLosses(losses), observedNodes };
+      if (observed.op === "merge") {
+        return observed;
+      }
+      const scope = overlay.findLiveNode(operation.node)?.scope;
+      return { ...observed, carriesSubtree: scope?.carriesWholeSubtree ? true : undefined };
     }
     case "add":
     case "expect": {

@@ -7,6 +7,7 @@ import { ChangesSchema, NodeSchema, NodeUpdateSchema } from "../generated/nomadt
 import type { NodeId } from "../model/ids.js";
 import { EncodedNode, type EncodedUpdate } from "./encoded-node.js";
 import { Scanner, toTag } from "./scanner.js";
+import { decodeNodeId } from "./value-codec.js";
 
 export interface Changes {
   readonly removed: NodeId[];
@@ -30,14 +31,13 @@ const UPDATE_TAGS = {
 
 export function decodeChanges(chunk: Uint8Array): Changes {
   const changes: Changes = { removed: [], nodes: [], updates: [] };
-  const scanner = new ChangesScanner(chunk);
+  const scanner = new NodeScanner(chunk);
   while (scanner.pos < chunk.length) {
     const tag = scanner.uint32();
     if (tag === REMOVED_TAG) {
       changes.removed.push(scanner.readNodeId());
     } else if (tag === NODE_TAG) {
-      const { id, parent, name = "", start } = scanner.readHeader(NODE_TAGS);
-      changes.nodes.push(new EncodedNode(id, parent, name, chunk, start, scanner.pos));
+      changes.nodes.push(scanner.readNode());
     } else if (tag === UPDATE_TAG) {
       const { id, name, start } = scanner.readHeader(UPDATE_TAGS);
       changes.updates.push({ id, name, bytes: chunk.subarray(start, scanner.pos) });
@@ -48,20 +48,20 @@ export function decodeChanges(chunk: Uint8Array): Changes {
   return changes;
 }
 
-/** @param bytes a serialized `Node` */
-export function decodeNode(bytes: Uint8Array): EncodedNode {
-  const { id, parent, name = "" } = new ChangesScanner(bytes).readHeader(NODE_TAGS, bytes.length);
-  return new EncodedNode(id, parent, name, bytes);
-}
-
 export function encodeNodes(nodes: readonly EncodedNode[]): Uint8Array {
   const writer = new BinaryWriter();
   nodes.forEach((node) => writer.uint32(NODE_TAG).bytes(node.serialize()));
   return writer.finish();
 }
 
-class ChangesScanner extends Scanner {
-  #lastParent: NodeId | undefined;
+export class NodeScanner extends Scanner {
+  #lastParent: { id: NodeId; start: number; end: number } | undefined;
+
+  /** Reads a serialized `Node`. */
+  readNode(byteCount?: number): EncodedNode {
+    const { id, parent, name = "", start } = this.readHeader(NODE_TAGS, byteCount);
+    return new EncodedNode(id, parent, name, this.chunk, start, this.pos);
+  }
 
   /** Reads the ID, parent and name of an embedded message, and skips its other fields. */
   readHeader(tags: typeof NODE_TAGS, byteCount = this.uint32()) {
@@ -72,9 +72,7 @@ class ChangesScanner extends Scanner {
       if (tag === tags.id) {
         id = this.readNodeId();
       } else if (tag === tags.parent) {
-        // Siblings arrive together, and then share one string.
-        const nextParent = this.readNodeId();
-        parent = this.#lastParent = nextParent === this.#lastParent ? this.#lastParent : nextParent;
+        parent = this.#readParent();
       } else if (tag === tags.name) {
         name = this.readText();
       } else {
@@ -85,5 +83,19 @@ class ChangesScanner extends Scanner {
       throw new RangeError(`the node at offset ${start} has no ID, or a wrong length`);
     }
     return { id, parent, name, start };
+  }
+
+  /** Siblings arrive together, and then share one string. */
+  #readParent(): NodeId {
+    const [start, last] = [this.skipBytes(), this.#lastParent];
+    let isSame = last && last.end - last.start === this.pos - start;
+    for (let offset = 0; last && isSame && start + offset < this.pos; offset++) {
+      isSame = this.chunk[start + offset] === this.chunk[last.start + offset];
+    }
+    this.#lastParent =
+      last && isSame
+        ? last
+        : { id: decodeNodeId(this.chunk, start, this.pos), start, end: this.pos };
+    return this.#lastParent.id;
   }
 }

@@ -209,7 +209,13 @@ export function encodeKind(
         },
       };
     case "delete":
-      return { case: operation.op, value: encodeEnding(operation) };
+      return {
+        case: operation.op,
+        value: {
+          ...encodeEnding(operation),
+          coverage: operation.carriesSubtree ? wire.Coverage.WHOLE_SUBTREE : undefined,
+        },
+      };
     case "expectChildren":
       return {
         case: operation.op,
@@ -294,7 +300,11 @@ function decodeKind({ kind: { case: op, value } }: wire.Operation): Operation {
         predictsFallback: value.predictsFallback,
       };
     case "delete":
-      return { op, ...decodeEnding(value) };
+      return {
+        op,
+        ...decodeEnding(value),
+        carriesSubtree: value.coverage === wire.Coverage.WHOLE_SUBTREE || undefined,
+      };
     case "expectChildren":
       return {
         op,

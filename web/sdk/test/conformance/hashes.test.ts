@@ -5,7 +5,7 @@ import { parse } from "lossless-json";
 import { expect, test } from "vitest";
 import { NodeSchema } from "../../src/generated/nomadtree/v1/tree_pb.js";
 import { Decimal, ZERO_TIMESTAMP, type NodeId, type Value } from "../../src/index.js";
-import { parseTransactionId } from "../../src/model/ids.js";
+import { parseTransactionId, ROOT_ID } from "../../src/model/ids.js";
 import { Scope } from "../../src/model/scope.js";
 import { MemoryReplica } from "../../src/store/memory-replica.js";
 import { TransactionBuilder } from "../../src/transaction-builder.js";
@@ -37,7 +37,7 @@ interface Vectors {
 const json = readFileSync(new URL("../../../../conformance/hashes.json", import.meta.url), "utf8");
 const vectors = parse(json, null, (digits) => Decimal.from(digits)) as Vectors;
 
-function createView(): LocalView {
+function createView(scope = Scope.ALL): LocalView {
   const nodes = vectors.nodes.map(({ id, parent, name, fields, repeatedTexts = {} }) => {
     const entries = Object.entries(fields).map(([k, v]) => ({ name: k, value: encodeValue(v) }));
     for (const [field, { text, count }] of Object.entries(repeatedTexts)) {
@@ -48,7 +48,7 @@ function createView(): LocalView {
   });
   const replica = new MemoryReplica();
   replica.applyPatch(replica.createPatch([{ nodes, removed: [], updates: [] }], true));
-  return new LocalView(replica, Scope.ALL, ZERO_TIMESTAMP);
+  return new LocalView(replica, scope, ZERO_TIMESTAMP);
 }
 
 test.each(Object.entries(vectors.operations))("hashes %s", (_title, vector) => {
@@ -63,4 +63,16 @@ test.each(Object.entries(vectors.operations))("hashes %s", (_title, vector) => {
   }
 
   expect(draft.finish().operations).toMatchObject([{ observedHash: hash }]);
+});
+
+test.each([
+  [Scope.ALL, true],
+  [Scope.from([{ path: "/", depth: 1 }]), undefined],
+])("a delete says whether the view carried its subtree", (scope, carriesSubtree) => {
+  const draft = new TransactionDraft(createView(scope), parseTransactionId("1".repeat(32)));
+  const top = vectors.nodes.find(({ parent }) => parent === ROOT_ID)?.id ?? ROOT_ID;
+
+  new TransactionBuilder(draft).delete(top);
+
+  expect(draft.finish().operations).toMatchObject([{ op: "delete", carriesSubtree }]);
 });

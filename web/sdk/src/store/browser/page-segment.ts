@@ -47,6 +47,16 @@ export class PageSegment {
     for (let index = 0; index < stored.length; index++) {
       stored[index] = block.charCodeAt(offset + index);
     }
+    return this.#decodePage(stored, pageIndex);
+  }
+
+  /** As `readPage`. Many of these calls take much less time together than one after another. */
+  async loadPage(slot: number, pageIndex: number): Promise<Uint8Array> {
+    const stored = this.content.slice(slot * SLOT_BYTES + PADDING_BYTES, (slot + 1) * SLOT_BYTES);
+    return this.#decodePage(new Uint8Array(await stored.arrayBuffer()), pageIndex);
+  }
+
+  #decodePage(stored: Uint8Array, pageIndex: number): Uint8Array {
     const { buffer, byteOffset } = decrypt(this.key, stored);
     const page = new Uint8Array(buffer, byteOffset, PAGE_BYTES);
     if (new DataView(buffer, byteOffset).getInt32(PAGE_BYTES) !== crc32.buf(page, pageIndex)) {

@@ -8,6 +8,9 @@ const NO_LOCATION = 0;
 /** Each commit adds a small segment, and merges them once there are more. */
 const MAX_SMALL_SEGMENT_COUNT = 16;
 const MAX_MOVED_PAGE_COUNT = 2 * SLOTS_PER_SEGMENT;
+/** SQLite's cache holds no more. */
+const MAX_PRELOADED_PAGE_COUNT = 1024;
+const NOT_LOADED = new Error("the page is not loaded");
 
 /** The values of a paged file. */
 export interface BlobStore {
@@ -27,6 +30,8 @@ export interface BlobStore {
  */
 export class PagedFile {
   readonly #changedPages = new Map<number, Uint8Array>();
+  /** Set while `preload` runs its reads. */
+  #trial: { loadedPages: Map<number, Uint8Array>; missingIndexes: Set<number> } | undefined;
 
   private constructor(
     private readonly store: BlobStore,
@@ -69,14 +74,40 @@ export class PagedFile {
   }
 
   readPage(pageIndex: number): Uint8Array {
-    const location = this.locations[pageIndex] ?? NO_LOCATION;
-    return (
-      this.#changedPages.get(pageIndex) ??
-      this.segments
-        .get(getSegmentNumber(location))
-        ?.readPage(location % SLOTS_PER_SEGMENT, pageIndex) ??
-      new Uint8Array(PAGE_BYTES)
-    );
+    const page = this.#changedPages.get(pageIndex) ?? this.#trial?.loadedPages.get(pageIndex);
+    const [segment, slot] = this.#locatePage(pageIndex);
+    if (this.#trial && segment && !page) {
+      this.#trial.missingIndexes.add(pageIndex);
+      throw NOT_LOADED;
+    }
+    return page ?? segment?.readPage(slot, pageIndex) ?? new Uint8Array(PAGE_BYTES);
+  }
+
+  /**
+   * As `ReplicaFile.preload`. Each round fails every read at its first missing page, and then loads
+   * all those pages at once. So the rounds are as many as the levels of the B-trees.
+   */
+  async preload(reads: readonly (() => unknown)[]): Promise<void> {
+    const loadedPages = new Map<number, Uint8Array>();
+    for (let unfinished = reads; ;) {
+      const missingIndexes = new Set<number>();
+      this.#trial = { loadedPages, missingIndexes };
+      unfinished = unfinished.filter((read) => !tryRead(read));
+      this.#trial = undefined;
+      const indexes = [...missingIndexes].slice(0, MAX_PRELOADED_PAGE_COUNT - loadedPages.size);
+      if (indexes.length === 0) {
+        return;
+      }
+      await Promise.all(
+        indexes.map(async (pageIndex) => {
+          const [segment, slot] = this.#locatePage(pageIndex);
+          loadedPages.set(
+            pageIndex,
+            (await segment?.loadPage(slot, pageIndex)) ?? new Uint8Array(PAGE_BYTES),
+          );
+        }),
+      );
+    }
   }
 
   /** Takes ownership of `page`. */
@@ -144,10 +175,15 @@ export class PagedFile {
     );
     usedKeys.add(getMapKey(this.id));
     for (const key of await this.store.listKeys()) {
-      if (key.startsWith(formatFileName(this.id.generation)) && !usedKeys.has(key)) {
+      if (key.startsWith(`${formatFileName(this.id.generation)}/`) && !usedKeys.has(key)) {
         await this.store.deleteRange(key, `${key}!`);
       }
     }
+  }
+
+  #locatePage(pageIndex: number): [PageSegment | undefined, slot: number] {
+    const location = this.locations[pageIndex] ?? NO_LOCATION;
+    return [this.segments.get(getSegmentNumber(location)), location % SLOTS_PER_SEGMENT];
   }
 
   /** Returns the numbers of the segments whose pages move to a new one. */
@@ -177,6 +213,15 @@ export class PagedFile {
       counts.set(number, (counts.get(number) ?? 0) + 1);
     }
     return counts;
+  }
+}
+
+function tryRead(read: () => unknown): boolean {
+  try {
+    read();
+    return true;
+  } catch {
+    return false;
   }
 }
 

@@ -53,6 +53,7 @@ export class PagedReplicaFiles implements ReplicaFiles {
           await pages.deleteOtherVersions().catch(() => undefined);
           throw error;
         }),
+      preload: (reads) => pages.preload(reads),
       trimVersions: () => pages.deleteOtherVersions(),
     };
   }

@@ -5,8 +5,14 @@
 import { deleteDB, openDB, type IDBPDatabase } from "idb";
 import { ignoreUnreadable } from "../storage-errors.js";
 import type { Batch } from "../storage.js";
+import { isChromium } from "./engine.js";
 
 export const RECORDS = "records";
+/**
+ * One compaction drops the values, and the next deletes the replaced table. LevelDB skips the flush
+ * of one that meets a concurrent write, and any later one makes up for that.
+ */
+const COMPACTION_COUNT = 8;
 
 /** Raises the version, which closes the connections of all other tabs, and returns the records. */
 export async function takeOverPlainRecords(name: string): Promise<Batch> {
@@ -25,26 +31,29 @@ export async function takeOverPlainRecords(name: string): Promise<Batch> {
   }
 }
 
-/** Replaces the database with an empty one. */
+/**
+ * Replaces the database with an empty one. Chromium can keep its values all the same, and does not
+ * tell the page: see `Storage.hasUnerasableCopy`.
+ */
 export async function erasePlainRecords(name: string): Promise<void> {
   const current = await openDB(name);
   current.close();
   // At version 1, an earlier SDK has created it again, and it has not been copied.
-  if (current.version > 1) {
-    // Chromium compacts after a deletion, but drops a value only if that was in a table before.
-    await flushLog(name);
-    const [, empty] = await Promise.all([deleteDB(name), openDB(name, 2)]);
-    empty.close();
-    // The deletion's own iterator has kept the replaced tables. The next flush deletes them.
-    await flushLog(name);
+  if (current.version === 1) {
+    return;
   }
-}
-
-/** Deleting any database makes Chromium move the log of the origin's LevelDB into a table. */
-async function flushLog(name: string): Promise<void> {
-  const scratchName = `nomadtree-flush/${name}`;
-  (await openDB(scratchName)).close();
-  await deleteDB(scratchName);
+  // Deleting a database compacts only the levels of the origin's LevelDB that have its keys. These
+  // exist first, so that their keys sink to the level of the plain records.
+  const scratchNames = Array.from(
+    { length: isChromium() ? COMPACTION_COUNT : 0 },
+    (_, index) => `nomadtree-scratch-${index}/${name}`,
+  );
+  await Promise.all(scratchNames.map(async (scratchName) => (await openDB(scratchName)).close()));
+  const [, empty] = await Promise.all([deleteDB(name), openDB(name, 2)]);
+  empty.close();
+  for (const scratchName of scratchNames) {
+    await deleteDB(scratchName);
+  }
 }
 
 /** Returns undefined for a value whose file is lost. */

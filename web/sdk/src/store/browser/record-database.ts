@@ -17,6 +17,8 @@ interface Header {
   readonly formerKeyId?: string;
   /** Set until the database of formats 1 to 3 is erased. */
   readonly hasPlainCopy?: boolean;
+  /** Whether the records come from that database. */
+  readonly isMigrated: boolean;
 }
 
 type Records<Mode extends IDBTransactionMode> = IDBPObjectStore<
@@ -36,6 +38,8 @@ class KeyNotLoadedError extends Error {}
 export class RecordDatabase {
   /** Whether the key was lost, and all records with it. */
   hasLostRecords = false;
+  /** Whether the store has ever been without encryption, as of the last connection. */
+  hasBeenPlain = false;
   #connection: Promise<IDBPDatabase> | undefined;
   #keys = new Map<string, StoredKey>();
 
@@ -99,20 +103,21 @@ export class RecordDatabase {
     if (!header || header.hasPlainCopy) {
       return false;
     }
+    const { isMigrated } = header;
     // The key of an interrupted call has already encrypted values that are replaced now.
     for (let roundCount = header.formerKeyId ? 2 : 1; roundCount > 0; roundCount--) {
       const keyId: string = header.formerKeyId
         ? header.keyId
         : (await runWrite(() => StoredKey.create(this.name))).id;
       const formerKeyId = header.formerKeyId ?? header.keyId;
-      await runWrite(() => storeHeader({ keyId, formerKeyId }));
+      await runWrite(() => storeHeader({ keyId, formerKeyId, isMigrated }));
       for (let lastKey: string | undefined = ""; lastKey !== undefined;) {
         const range: IDBKeyRange = IDBKeyRange.lowerBound(lastKey, true);
         lastKey = await runWrite(() => this.#reencryptRecords(range));
       }
       await this.#runKeyLocked(() => StoredKey.destroy(this.name, formerKeyId));
-      await runWrite(() => storeHeader({ keyId }));
-      header = { keyId };
+      await runWrite(() => storeHeader({ keyId, isMigrated }));
+      header = { keyId, isMigrated };
     }
     return true;
   }
@@ -138,19 +143,21 @@ export class RecordDatabase {
       let header = await readHeader(database.transaction(RECORDS).store);
       if (header && !(await this.#loadKeys(header))) {
         this.hasLostRecords = true;
-        header = await this.#replaceRecords(database, new Map());
+        header = await this.#replaceRecords(database, new Map(), header.isMigrated);
       } else if (!header) {
         const records = await takeOverPlainRecords(this.name);
         try {
-          header = await this.#replaceRecords(database, records);
+          header = await this.#replaceRecords(database, records, records.size > 0);
         } catch (error) {
           if (records.size === 0 || !isOutOfSpace(error)) {
             throw error;
           }
           database.close();
+          this.hasBeenPlain = true;
           return await this.#openConnection(this.name);
         }
       }
+      this.hasBeenPlain = header.isMigrated;
       if (header.hasPlainCopy) {
         const finished = { ...header, hasPlainCopy: false };
         // The next connection repeats it after a failure.
@@ -180,9 +187,13 @@ export class RecordDatabase {
   }
 
   /** Writes `records` and a header with a new key, in one transaction. */
-  async #replaceRecords(database: IDBPDatabase, records: Batch): Promise<Header> {
+  async #replaceRecords(
+    database: IDBPDatabase,
+    records: Batch,
+    isMigrated: boolean,
+  ): Promise<Header> {
     const key = await StoredKey.create(this.name);
-    const header = { keyId: key.id, hasPlainCopy: records.size > 0 };
+    const header = { keyId: key.id, hasPlainCopy: isMigrated, isMigrated };
     this.#keys = new Map([[key.id, key]]);
     try {
       await runTransaction(database, (store) => {

@@ -1,48 +1,46 @@
 import crc32 from "crc-32";
 import type { NodeId } from "../../model/ids.js";
-import { decodeNode } from "../../wire/changes-codec.js";
+import { NodeScanner } from "../../wire/changes-codec.js";
 import type { EncodedNode } from "../../wire/encoded-node.js";
 import { ResultCode, SqliteError, type SqlDatabase } from "./sql-database.js";
 
-type NodeRow = [node: Uint8Array | null, checksum: number | null];
-
+/** A frame has the length and the checksum of a serialized node, and then that node. */
+const FRAME_HEADER_BYTES = 8;
 /** A row that only the index has gives nulls, instead of being left out. */
-const SELECT_CHILDREN = `SELECT nodes.node, nodes.checksum
-  FROM nodes AS entries INDEXED BY nodes_by_parent LEFT JOIN nodes ON nodes.id = entries.id
-  WHERE entries.parent = unhex(?)`;
+const INDEXED_NODES = `nodes AS entries INDEXED BY nodes_by_id LEFT JOIN nodes
+  ON (nodes.parent, nodes.name, nodes.id) = (entries.parent, entries.name, entries.id)`;
+/** A binding takes longer to allocate a value than the SDK to decode a node. */
+const SELECT_FRAMES = "SELECT CAST(group_concat(nodes.frame, '') AS BLOB), count(*) FROM";
 
 /**
- * The table `nodes`, as in the Java store. SQLite has no checksums, so each read checks that of the
- * row, and that the node is the one that its keys name.
+ * The table `nodes`. Siblings are adjacent, so that listing them reads a few pages, and not some for
+ * each child. SQLite has no checksums, so each read checks that of the row, and that the node is the
+ * one that its keys name.
  */
 export class NodeTable {
   constructor(private readonly database: SqlDatabase) {}
 
   createTable(): void {
-    this.database.execute(`CREATE TABLE nodes (id BLOB PRIMARY KEY, parent BLOB NOT NULL,
-        name BLOB NOT NULL, node BLOB NOT NULL, checksum INTEGER NOT NULL) WITHOUT ROWID;
-      CREATE INDEX nodes_by_parent ON nodes (parent, name)`);
+    this.database.execute(`CREATE TABLE nodes (id BLOB NOT NULL, parent BLOB NOT NULL,
+        name BLOB NOT NULL, frame BLOB NOT NULL, PRIMARY KEY (parent, name, id)) WITHOUT ROWID;
+      CREATE UNIQUE INDEX nodes_by_id ON nodes (id)`);
   }
 
   findNode(id: NodeId): EncodedNode | undefined {
-    const [row] = this.database.query<NodeRow>(
-      "SELECT node, checksum FROM nodes WHERE id = unhex(?)",
-      id,
-    );
-    return row && decodeRow(row, (node) => node.id === id);
+    const sql = `${SELECT_FRAMES} ${INDEXED_NODES} WHERE entries.id = unhex(?)`;
+    return this.#queryNodes((node) => node.id === id, sql, id)[0];
   }
 
   findChild(parent: NodeId, name: string): EncodedNode | undefined {
-    const sql = `${SELECT_CHILDREN} AND entries.name = CAST(? AS BLOB)`;
-    const rows = name === "" ? [] : this.database.query<NodeRow>(sql, parent, name);
-    return rows
-      .map((row) => decodeRow(row, (node) => node.parent === parent))
-      .find((node) => node.name === name);
+    const sql = `${SELECT_FRAMES} nodes WHERE parent = unhex(?) AND name = CAST(? AS BLOB)`;
+    const nodes =
+      name === "" ? [] : this.#queryNodes((node) => node.parent === parent, sql, parent, name);
+    return nodes.find((node) => node.name === name);
   }
 
   getChildren(parent: NodeId): EncodedNode[] {
-    const rows = this.database.query<NodeRow>(SELECT_CHILDREN, parent);
-    return rows.map((row) => decodeRow(row, (node) => node.parent === parent));
+    const sql = `${SELECT_FRAMES} nodes WHERE parent = unhex(?)`;
+    return this.#queryNodes((node) => node.parent === parent, sql, parent);
   }
 
   countChildren(parent: NodeId): number {
@@ -56,27 +54,27 @@ export class NodeTable {
    * @param lastId the nodes follow it. Empty for the first node
    */
   listNodes(lastId: string, maxCount: number): EncodedNode[] {
-    const rows = this.database.query<[...NodeRow, string, number]>(
-      `SELECT node, checksum, lower(hex(id)), EXISTS (SELECT 1 FROM nodes AS entries
-          INDEXED BY nodes_by_parent WHERE (parent, name, id) = (nodes.parent, nodes.name, nodes.id))
-        FROM nodes WHERE id > unhex(?) ORDER BY id LIMIT ?`,
+    const rows = this.database.query<[Uint8Array | null, string]>(
+      `SELECT CAST(nodes.frame AS BLOB), lower(hex(entries.id)) FROM ${INDEXED_NODES}
+        WHERE entries.id > unhex(?) ORDER BY entries.id LIMIT ?`,
       lastId,
       maxCount,
     );
-    return rows.map(([bytes, checksum, id, isIndexed]) =>
-      decodeRow([bytes, checksum], (node) => node.id === id && isIndexed === 1),
-    );
+    return rows.flatMap(([frame, id]) => decodeFrames(frame, 1, (node) => node.id === id));
   }
 
   putNode(node: EncodedNode): void {
     const bytes = node.serialize();
+    const frame = new Uint8Array(FRAME_HEADER_BYTES + bytes.length);
+    writeInt32(frame, 0, bytes.length);
+    writeInt32(frame, 4, crc32.buf(bytes));
+    frame.set(bytes, FRAME_HEADER_BYTES);
     this.database.run(
-      "INSERT OR REPLACE INTO nodes VALUES (unhex(?), unhex(?), CAST(? AS BLOB), ?, ?)",
+      "INSERT OR REPLACE INTO nodes VALUES (unhex(?), unhex(?), CAST(? AS BLOB), ?)",
       node.id,
       node.parent ?? "",
       node.name,
-      bytes,
-      crc32.buf(bytes),
+      frame,
     );
   }
 
@@ -89,12 +87,43 @@ export class NodeTable {
   deleteNode(id: NodeId): void {
     this.database.run("DELETE FROM nodes WHERE id = unhex(?)", id);
   }
+
+  #queryNodes(isExpected: (node: EncodedNode) => boolean, sql: string, ...parameters: string[]) {
+    const [[frames, count] = [null, 0]] = this.database.query<[Uint8Array | null, number]>(
+      sql,
+      ...parameters,
+    );
+    return count === 0 ? [] : decodeFrames(frames, count, isExpected);
+  }
 }
 
-function decodeRow([bytes, checksum]: NodeRow, isExpected: (node: EncodedNode) => boolean) {
-  const node = bytes instanceof Uint8Array && crc32.buf(bytes) === checksum && decodeNode(bytes);
-  if (!node || !isExpected(node)) {
+function decodeFrames(
+  frames: Uint8Array | null,
+  count: number,
+  isExpected: (node: EncodedNode) => boolean,
+): EncodedNode[] {
+  const scanner = new NodeScanner(frames ?? new Uint8Array());
+  const nodes = [];
+  while (scanner.pos + FRAME_HEADER_BYTES < scanner.len) {
+    const [byteCount, checksum] = [scanner.fixed32(), scanner.sfixed32()];
+    if (
+      crc32.buf(scanner.chunk.subarray(scanner.pos, scanner.pos + byteCount)) !== checksum ||
+      byteCount === 0 ||
+      scanner.pos + byteCount > scanner.len
+    ) {
+      break;
+    }
+    nodes.push(scanner.readNode(byteCount));
+  }
+  if (nodes.length !== count || !nodes.every(isExpected)) {
     throw new SqliteError("a row of the table nodes is damaged", ResultCode.CORRUPT);
   }
-  return node;
+  return nodes;
+}
+
+/** In little-endian order. A `DataView` would move a small array off the heap. */
+function writeInt32(bytes: Uint8Array, offset: number, value: number): void {
+  for (let index = 0; index < 4; index++) {
+    bytes[offset + index] = value >> (8 * index);
+  }
 }

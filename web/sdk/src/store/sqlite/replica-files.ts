@@ -28,6 +28,12 @@ export interface ReplicaFile {
    */
   update(write: FileWrite): Promise<ReplicaFile>;
 
+  /**
+   * Brings the pages that `reads` need into the cache of `database`, where a synchronous read is
+   * slow. It can run each of them several times, and make it fail.
+   */
+  preload?(reads: readonly (() => unknown)[]): Promise<void>;
+
   /** Frees the space of the former versions, which are closed. */
   trimVersions(): Promise<void>;
 }

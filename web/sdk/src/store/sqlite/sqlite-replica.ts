@@ -5,10 +5,13 @@ import { EMPTY_ROOT, type EncodedNode } from "../../wire/encoded-node.js";
 import type { ChangedIds, Replica } from "../replica.js";
 import { NodeTable } from "./node-table.js";
 import type { ReplicaFile } from "./replica-files.js";
+import { VersionTable } from "./version-table.js";
 
 const LISTED_PAGE_SIZE = 2000;
 /** About 50 ms of reads. */
 const VERIFIED_NODE_COUNT = 10_000;
+/** The last characters of a node ID. */
+const ORDINAL_LENGTH = 8;
 
 /** The downloaded nodes of one watermark, which each read takes from a SQLite database. */
 export class SqliteReplica implements Replica {
@@ -58,6 +61,30 @@ export class SqliteReplica implements Replica {
       yield page;
       lastId = page.at(-1)?.id;
     }
+  }
+
+  async preloadNodes(ids: Iterable<NodeId>): Promise<void> {
+    if (!this.#file.preload) {
+      return;
+    }
+    // The nodes that one transaction has created are adjacent in the index.
+    const samples = new Map(Array.from(ids, (id) => [id.slice(0, -ORDINAL_LENGTH), id]));
+    const foundIds = new Set<NodeId>();
+    const reads = Array.from(samples.values(), (firstId) => {
+      let id: NodeId | undefined = firstId;
+      return () => {
+        while (id && !foundIds.has(id)) {
+          const parent: NodeId | undefined = this.#table.findNode(id)?.parent;
+          foundIds.add(id);
+          id = parent;
+        }
+      };
+    });
+    await this.#file.preload(reads).catch(() => undefined);
+  }
+
+  readChangedIds(fileVersion: number): ChangedIds {
+    return this.#read(() => new VersionTable(this.#file.database).readChangedIds(fileVersion));
   }
 
   /** Checks the next nodes, until it has checked each once. Damage sets `hasFailed`, and throws. */

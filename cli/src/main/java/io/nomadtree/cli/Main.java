@@ -25,6 +25,7 @@ import io.nomadtree.cli.simulate.SimulateDevicesCommand;
 import io.nomadtree.cli.transactions.TransactionsCommand;
 import io.nomadtree.server.runtime.Failures;
 import java.io.IOException;
+import java.util.List;
 import java.util.Locale;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -43,50 +44,69 @@ import picocli.CommandLine.ScopeType;
     scope = ScopeType.INHERIT,
     versionProvider = Main.VersionProvider.class,
     usageHelpWidth = 100,
-    sortOptions = false,
-    subcommands = {
-      ClusterCommand.class,
-      ServerCommand.class,
-      TokenCommand.class,
-      DeviceCommand.class,
-      DevicesCommand.class,
-      TransactionsCommand.class,
-      TreeCommand.class,
-      HistoryCommand.class,
-      DiffCommand.class,
-      FeedCommand.class,
-      RevertCommand.class,
-      MirrorCommand.class,
-      QueryCommand.class,
-      IndexCommand.class,
-      RulesCommand.class,
-      AttachmentsCommand.class,
-      EraseCommand.class,
-      ErasuresCommand.class,
-      NormalizeNamesCommand.class,
-      ImportCommand.class,
-      ExportCommand.class,
-      BackupCommand.class,
-      RestoreCommand.class,
-      DemoCommand.class,
-      SimulateCommand.class,
-      SimulateDevicesCommand.class,
-      CommandLine.HelpCommand.class,
-    })
+    sortOptions = false)
 public final class Main {
   private static final int REPLACEMENT_CHARACTER = 0xFFFD;
+  private static final List<Class<?>> SUBCOMMANDS =
+      List.of(
+          ClusterCommand.class,
+          ServerCommand.class,
+          TokenCommand.class,
+          DeviceCommand.class,
+          DevicesCommand.class,
+          TransactionsCommand.class,
+          TreeCommand.class,
+          HistoryCommand.class,
+          DiffCommand.class,
+          FeedCommand.class,
+          RevertCommand.class,
+          MirrorCommand.class,
+          QueryCommand.class,
+          IndexCommand.class,
+          RulesCommand.class,
+          AttachmentsCommand.class,
+          EraseCommand.class,
+          ErasuresCommand.class,
+          NormalizeNamesCommand.class,
+          ImportCommand.class,
+          ExportCommand.class,
+          BackupCommand.class,
+          RestoreCommand.class,
+          DemoCommand.class,
+          SimulateCommand.class,
+          SimulateDevicesCommand.class,
+          CommandLine.HelpCommand.class);
 
   private Main() {}
 
   public static void main(String[] arguments) {
     // Some locales have other digits, which would reach files and JSON.
     Locale.setDefault(Locale.ROOT);
-    System.exit(createCommandLine().execute(arguments));
+    System.exit(createCommandLine(selectSubcommands(arguments)).execute(arguments));
   }
 
   public static CommandLine createCommandLine() {
-    return new CommandLine(new Main())
-        .setExpandAtFiles(false)
+    return createCommandLine(SUBCOMMANDS);
+  }
+
+  /** Picocli inspects each subcommand by reflection, which takes longer than most commands. */
+  private static List<Class<?>> selectSubcommands(String[] arguments) {
+    if (List.of(arguments).equals(List.of("--version"))) {
+      return List.of();
+    }
+    for (Class<?> subcommand : arguments.length == 0 ? List.<Class<?>>of() : SUBCOMMANDS) {
+      Command command = subcommand.getAnnotation(Command.class);
+      if (command.name().equals(arguments[0]) && !command.helpCommand()) {
+        return List.of(subcommand);
+      }
+    }
+    return SUBCOMMANDS;
+  }
+
+  private static CommandLine createCommandLine(List<Class<?>> subcommands) {
+    CommandLine root = new CommandLine(new Main());
+    subcommands.forEach(root::addSubcommand);
+    return root.setExpandAtFiles(false)
         .setExecutionStrategy(Main::runCommand)
         .setParameterExceptionHandler((error, _) -> reportUsageError(error))
         .setExecutionExceptionHandler((failure, command, _) -> reportFailure(failure, command));

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.nomadtree.client.connection.Call;
 import io.nomadtree.client.connection.ClientOptions;
 import io.nomadtree.client.connection.Failover;
+import io.nomadtree.client.connection.HomeRouter;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -30,6 +31,24 @@ class FailoverOrderTest {
     operations.forEach(operation -> operation.recordFailure(new IOException("no reply")));
 
     assertThat(operations.get(0).createCall().url()).isNotIn(urls);
+  }
+
+  @Test
+  void sendsTheClientsOfAFailedHomeNodeToTwoOthers() {
+    List<String> urls = List.of("https://a:1", "https://b:1", "https://c:1");
+    ClientOptions options = ClientOptions.of(urls, "token");
+    List<String> nextUrls = new ArrayList<>();
+
+    for (int initialIndex : List.of(7, -7)) {
+      Failover failover =
+          new Failover(options, new AtomicInteger(initialIndex), Duration.ofHours(1));
+      new HomeRouter(options).selectNode("a:1", failover);
+      assertThat(failover.createCall().url()).isEqualTo("https://a:1");
+      failover.recordFailure(new IOException("no reply"));
+      nextUrls.add(failover.createCall().url());
+    }
+
+    assertThat(nextUrls).containsExactly("https://b:1", "https://c:1");
   }
 
   @ParameterizedTest

@@ -40,8 +40,9 @@ class HomeRoutingTest extends DeviceTestBase {
     syncWithHint("node2:80");
     server.addReply();
 
-    assertThat(syncWithHint("node2:80")).isEqualTo("http://node3");
-    assertThat(syncWithHint("node2:80")).isEqualTo("http://node3");
+    // With this seed, the device moves down its list.
+    assertThat(syncWithHint("node2:80")).isEqualTo("http://node1");
+    assertThat(syncWithHint("node2:80")).isEqualTo("http://node1");
     server.nowMillis += Duration.ofMinutes(10).toMillis();
     assertThat(syncWithHint("node2:80")).isEqualTo("http://node2");
   }

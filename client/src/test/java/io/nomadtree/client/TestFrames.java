@@ -80,6 +80,13 @@ public final class TestFrames {
         .build();
   }
 
+  /** The erasure covers no transaction of the store, so one more request acknowledges it. */
+  static SyncFrame createErasureEnd(long watermark) {
+    SyncFrame.Builder frame = createEnd(watermark).toBuilder();
+    frame.getEndBuilder().getErasuresBuilder().setRevision(watermark).addPlacementKeys(-7);
+    return frame.build();
+  }
+
   static SyncFrame createError(ErrorCode code) {
     return SyncFrame.newBuilder()
         .setError(ErrorDetail.newBuilder().setCode(code).setMessage(code.name()))

@@ -123,7 +123,8 @@ final class TotalsBenchmark {
     }
     SyncFrame removal = TestFrames.createRemoval(getAccount(erased));
     time("download of an erasure", () -> sync(removal));
-    store.purgeFiles();
+    server.addReply(TestFrames.createErasureEnd(device.getWatermark() + 1));
+    sync();
     refuse(save("save after the erasure", tx -> insertOrder(tx, 0)));
 
     TotalsQuery recomputation = MONTHLY_TOTAL.where(FieldCondition.noneOf("../", List.of()));

@@ -36,11 +36,14 @@ final class Changes {
   /** For each table, by node ID. */
   private final List<Map<String, RowChange>> changesByTable = new ArrayList<>();
 
-  /** The parents of the new nodes that can have rows below them. */
-  private final Map<String, @Nullable String> parentsById = new LinkedHashMap<>();
+  /** The parents of the created nodes that can have rows below them. */
+  private final Map<String, @Nullable String> parentsById = new HashMap<>();
+
+  /** The entries of {@link #parentsById} whose nodes are new, and have no row. */
+  private final Map<String, @Nullable String> newLinks = new LinkedHashMap<>();
 
   /** Likewise, of the nodes that can exist. */
-  private final Map<String, @Nullable String> ensuredParentsById = new LinkedHashMap<>();
+  private final Map<String, @Nullable String> ensuredLinks = new LinkedHashMap<>();
 
   private final Set<String> removedIds = new LinkedHashSet<>();
   private int rowCount;
@@ -55,7 +58,10 @@ final class Changes {
   void createNode(Position position, @Nullable JsonNode fields) throws SQLException {
     prepareWrite();
     if (mapping.canMatchBelow(position.names)) {
-      (fields != null ? parentsById : ensuredParentsById).put(position.id, position.parent);
+      parentsById.put(position.id, position.parent);
+      if (mapping.findTable(position.names) == null) {
+        (fields != null ? newLinks : ensuredLinks).put(position.id, position.parent);
+      }
     }
     for (int index = 0; index < changesByTable.size(); index++) {
       if (mapping.getTables().get(index).matchesPath(position.names)) {
@@ -97,24 +103,22 @@ final class Changes {
   }
 
   private void prepareWrite() throws SQLException {
-    if (!removedIds.isEmpty()
-        || rowCount + parentsById.size() + ensuredParentsById.size() >= MAX_ROW_COUNT) {
+    if (!removedIds.isEmpty() || rowCount + parentsById.size() >= MAX_ROW_COUNT) {
       flush();
     }
   }
 
   void flush() throws SQLException {
-    writer.insertLinks(parentsById);
-    writer.ensureLinks(ensuredParentsById);
-    Map<String, @Nullable String> knownParents = new HashMap<>(parentsById);
-    knownParents.putAll(ensuredParentsById);
+    writer.insertLinks(newLinks);
+    writer.ensureLinks(ensuredLinks);
     for (int index = 0; index < changesByTable.size(); index++) {
-      writer.writeRows(mapping.getTables().get(index), changesByTable.get(index), knownParents);
+      writer.writeRows(mapping.getTables().get(index), changesByTable.get(index), parentsById);
       changesByTable.get(index).clear();
     }
-    writer.deleteSubtrees(mapping.getTables(), removedIds);
+    writer.deleteSubtrees(removedIds);
     parentsById.clear();
-    ensuredParentsById.clear();
+    newLinks.clear();
+    ensuredLinks.clear();
     removedIds.clear();
     rowCount = 0;
   }

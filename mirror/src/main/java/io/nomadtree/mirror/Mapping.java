@@ -19,6 +19,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Which nodes and fields become which rows and columns. docs/office/mirror.md has the format. */
 public final class Mapping {
@@ -173,6 +174,22 @@ public final class Mapping {
       }
     }
     return false;
+  }
+
+  /** Returns a table in which the node at {@code names} has a row, or null. */
+  @Nullable Table findTable(List<String> names) {
+    for (Table table : tables) {
+      if (table.matchesPath(names)) {
+        return table;
+      }
+    }
+    return null;
+  }
+
+  /** Returns false if no node with a row in {@code table} can have a descendant with a row. */
+  boolean canHaveRowsBelow(Table table) {
+    return tables.stream()
+        .anyMatch(other -> other.isRecursive() || other.pattern().size() > table.pattern().size());
   }
 
   /**

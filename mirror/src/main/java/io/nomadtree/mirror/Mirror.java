@@ -120,7 +120,8 @@ public final class Mirror {
               .formatted(database.getSchema()));
     }
     JsonClient client = createClient();
-    Changes changes = new Changes(mapping, new RowWriter(database, this::reportUnconvertedValue));
+    Changes changes =
+        new Changes(mapping, new RowWriter(database, mapping, this::reportUnconvertedValue));
     SubtreeCopier copier = new SubtreeCopier(client, mapping, changes);
     EventApplier applier = new EventApplier(mapping, changes, copier);
     if (state == null || needsCopy) {
@@ -133,7 +134,7 @@ public final class Mirror {
     }
     database.commit();
     try (FeedPages pages = new FeedPages(createClient(), topPath, state.cursor(), isFollowing)) {
-      followFeed(schema, client, pages, applier, state);
+      followFeed(schema, pages, applier, state);
     }
   }
 
@@ -153,7 +154,7 @@ public final class Mirror {
   private void copySnapshot(
       Schema schema, JsonClient client, SubtreeCopier copier, EventApplier applier)
       throws IOException, SQLException, InterruptedException {
-    schema.saveEpoch(readTopNode(client, "latest").get("epoch").textValue());
+    schema.saveEpoch(readTopNode(client).get("epoch").textValue());
     String timestamp = copier.copySubtree(topPath, mapping.getTopNames(), "latest");
     // Only a page of the feed has a cursor.
     FeedPage page =
@@ -187,8 +188,7 @@ public final class Mirror {
     }
   }
 
-  private void followFeed(
-      Schema schema, JsonClient client, FeedPages pages, EventApplier applier, Schema.State state)
+  private void followFeed(Schema schema, FeedPages pages, EventApplier applier, Schema.State state)
       throws IOException, SQLException, InterruptedException {
     String timestamp = state.timestamp();
     FeedPage page;
@@ -198,7 +198,10 @@ public final class Mirror {
         page = pages.takePage();
         batch.add(page);
       } while (batch.size() < MAX_PAGES_PER_TRANSACTION && pages.hasQueuedPage());
-      checkNoErasureIsMissed(schema, client, timestamp, state.epoch());
+      // An erasure that a restore has repeated has no event.
+      if (!page.epoch().equals(state.epoch())) {
+        throw new StaleTablesException("a restore of the cluster can have repeated an erasure");
+      }
       Event lastEvent = null;
       for (FeedPage each : batch) {
         lastEvent = applyPage(each, applier, lastEvent);
@@ -207,36 +210,8 @@ public final class Mirror {
     } while (isFollowing || page.position().hasMore());
   }
 
-  /**
-   * Two erasures have no event in the feed of {@code topPath}: one that a restore has repeated, and
-   * one that has replaced a name in that path. Call it after the pages were read.
-   *
-   * @param timestamp that at which the tables equal the tree
-   */
-  private void checkNoErasureIsMissed(
-      Schema schema, JsonClient client, String timestamp, String epoch)
-      throws IOException, SQLException, InterruptedException {
-    JsonNode top;
-    try {
-      top = readTopNode(client, timestamp);
-    } catch (NomadtreeException e) {
-      // The last event can be older than the cursor, and pruned.
-      if (e.getCode() != ErrorCode.HISTORY_PRUNED) {
-        throw e;
-      }
-      top = readTopNode(client, "latest");
-    }
-    if (!top.get("epoch").textValue().equals(epoch)) {
-      throw new StaleTablesException("a restore of the cluster can have repeated an erasure");
-    }
-    if (top.get("nodes").isEmpty() && !schema.listSampleIds(mapping).isEmpty()) {
-      throw new StaleTablesException("the mirrored subtree no longer exists");
-    }
-  }
-
-  private JsonNode readTopNode(JsonClient client, String at)
-      throws IOException, InterruptedException {
-    return client.get("/v1/nodes", Map.of("node", topPath, "at", at, "depth", 0));
+  private JsonNode readTopNode(JsonClient client) throws IOException, InterruptedException {
+    return client.get("/v1/nodes", Map.of("node", topPath, "at", "latest", "depth", 0));
   }
 
   /** Returns the last event of {@code page}, or else {@code lastEvent}. */

@@ -17,11 +17,10 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The statements for a batch of {@link Changes}. The table of <em>links</em> has the parent of each
- * node that can have rows below it, so it leads from a node to those rows and back.
+ * node that has no row, but can have rows below it. So the column {@code parent_id} of all tables
+ * together leads from a node to those rows and back.
  */
-record RowWriter(Database database, Row.ConversionListener listener) {
-  private record NewRow(Position position, Row row) {}
-
+record RowWriter(Database database, Mapping mapping, Row.ConversionListener listener) {
   /** None of the links exists. */
   void insertLinks(Map<String, @Nullable String> parentsById) throws SQLException {
     if (!parentsById.isEmpty()) {
@@ -54,28 +53,29 @@ record RowWriter(Database database, Row.ConversionListener listener) {
             changesById.keySet().stream()
                 .filter(id -> Objects.requireNonNull(changesById.get(id)).fields() == null)
                 .toList());
-    List<NewRow> newRows = new ArrayList<>();
+    List<RowChange> insertions = new ArrayList<>();
     Map<String, Row> updatedRows = new LinkedHashMap<>();
     changesById.forEach(
         (id, change) -> {
           Row row = storedRows.get(id);
           if (row == null && change.position() != null) {
-            row = new Row(table);
-            newRows.add(new NewRow(change.position(), row));
+            insertions.add(change);
           } else if (row != null && !change.writes().isEmpty()) {
-            updatedRows.put(id, row);
-          } else {
-            return;
-          }
-          if (change.fields() != null) {
-            row.setFields(change.fields(), listener);
-          }
-          for (Row.FieldWrite write : change.writes()) {
-            row.applyWrite(write, listener);
+            updatedRows.put(id, applyChange(change, row));
           }
         });
     updateRows(table, updatedRows);
-    insertRows(table, newRows, knownParents);
+    insertRows(table, insertions, knownParents);
+  }
+
+  private Row applyChange(RowChange change, Row row) {
+    if (change.fields() != null) {
+      row.setFields(change.fields(), listener);
+    }
+    for (Row.FieldWrite write : change.writes()) {
+      row.applyWrite(write, listener);
+    }
+    return row;
   }
 
   private Map<String, Row> loadRows(Table table, List<String> ids) throws SQLException {
@@ -125,20 +125,22 @@ record RowWriter(Database database, Row.ConversionListener listener) {
         arrays);
   }
 
+  /** It converts the values while PostgreSQL inserts the earlier rows. */
   private void insertRows(
-      Table table, List<NewRow> rows, Map<String, @Nullable String> knownParents)
+      Table table, List<RowChange> insertions, Map<String, @Nullable String> knownParents)
       throws SQLException {
-    if (rows.isEmpty()) {
+    if (insertions.isEmpty()) {
       return;
     }
-    loadAncestors(table, rows, knownParents);
+    loadAncestors(table, insertions, knownParents);
     int valueCount = table.listValueColumns().size();
     CopyWriter copy =
         database.beginCopy(
             database.qualifyName(table.name()),
             table.listSqlColumns().stream().map(Table.SqlColumn::name).toList());
-    for (NewRow row : rows) {
-      Position position = row.position;
+    for (RowChange insertion : insertions) {
+      Position position = Objects.requireNonNull(insertion.position());
+      Row row = applyChange(insertion, new Row(table));
       copy.beginRow(position.id());
       copy.appendCell(position.parent());
       copy.appendCell(position.name());
@@ -149,42 +151,52 @@ record RowWriter(Database database, Row.ConversionListener listener) {
         copy.appendCell(id);
       }
       for (int index = 0; index < valueCount; index++) {
-        copy.appendCell(row.row.getCell(index));
+        copy.appendCell(row.getCell(index));
       }
       copy.endRow();
     }
     copy.finish();
   }
 
-  /** Adds the links up to the first placeholder to {@code knownParents}, with a query a level. */
+  /** Adds the parents up to the first placeholder to {@code knownParents}, a level at a time. */
   private void loadAncestors(
-      Table table, List<NewRow> rows, Map<String, @Nullable String> knownParents)
+      Table table, List<RowChange> insertions, Map<String, @Nullable String> knownParents)
       throws SQLException {
     if (table.placeholders().isEmpty()) {
       return;
     }
     int topDepth = table.placeholders().getFirst().depth();
-    while (true) {
-      Set<String> missingIds = new HashSet<>();
-      for (NewRow row : rows) {
-        String id = row.position.parent();
-        for (int depth = row.position.names().size() - 1; id != null && depth > topDepth; depth--) {
+    Map<String, Set<String>> missingIdsByTable = new HashMap<>();
+    do {
+      missingIdsByTable.clear();
+      for (RowChange insertion : insertions) {
+        Position position = Objects.requireNonNull(insertion.position());
+        String id = position.parent();
+        for (int depth = position.names().size() - 1; id != null && depth > topDepth; depth--) {
           if (!knownParents.containsKey(id)) {
-            missingIds.add(id);
+            missingIdsByTable
+                .computeIfAbsent(
+                    selectTable(position.names().subList(0, depth)), _ -> new HashSet<>())
+                .add(id);
           }
           id = knownParents.get(id);
         }
       }
-      if (missingIds.isEmpty()) {
-        return;
+      for (Map.Entry<String, Set<String>> missing : missingIdsByTable.entrySet()) {
+        missing.getValue().forEach(id -> knownParents.put(id, null));
+        String query =
+            "SELECT id, parent_id FROM %s WHERE id = ANY (?)".formatted(missing.getKey());
+        for (@Nullable String[] cells : database.queryRows(query, List.of(missing.getValue()))) {
+          knownParents.put(Objects.requireNonNull(cells[0]), cells[1]);
+        }
       }
-      missingIds.forEach(id -> knownParents.put(id, null));
-      String query =
-          "SELECT id, parent_id FROM %s WHERE id = ANY (?)".formatted(database.getLinksTable());
-      for (@Nullable String[] link : database.queryRows(query, List.of(missingIds))) {
-        knownParents.put(Objects.requireNonNull(link[0]), link[1]);
-      }
-    }
+    } while (!missingIdsByTable.isEmpty());
+  }
+
+  /** Returns the qualified name of a table that has the parent of the node at {@code names}. */
+  private String selectTable(List<String> names) {
+    Table table = mapping.findTable(names);
+    return table == null ? database.getLinksTable() : database.qualifyName(table.name());
   }
 
   private static @Nullable String findAncestor(
@@ -199,32 +211,37 @@ record RowWriter(Database database, Row.ConversionListener listener) {
     return id;
   }
 
-  void deleteSubtrees(List<Table> tables, Collection<String> topIds) throws SQLException {
-    if (topIds.isEmpty()) {
-      return;
-    }
-    String links = database.getLinksTable();
-    for (Table table : tables) {
-      database.execute(
-          "DELETE FROM %s WHERE id = ANY (?)".formatted(database.qualifyName(table.name())),
-          List.of(topIds));
-    }
-    List<String> parentIds = deleteLinks("DELETE FROM " + links + " WHERE id = ANY (?)", topIds);
-    while (!parentIds.isEmpty()) {
-      for (Table table : tables) {
-        database.execute(
-            "DELETE FROM %s WHERE parent_id = ANY (?)"
-                .formatted(database.qualifyName(table.name())),
-            List.of(parentIds));
-      }
-      parentIds = deleteLinks("DELETE FROM " + links + " WHERE parent_id = ANY (?)", parentIds);
+  void deleteSubtrees(Set<String> topIds) throws SQLException {
+    for (Set<String> ids = deleteNodes("id", topIds); !ids.isEmpty(); ) {
+      ids = deleteNodes("parent_id", ids);
     }
   }
 
-  /** Returns the IDs of the deleted links. */
-  private List<String> deleteLinks(String statement, Collection<String> ids) throws SQLException {
-    return database.queryRows(statement + " RETURNING id", List.of(ids)).stream()
-        .map(cells -> Objects.requireNonNull(cells[0]))
-        .toList();
+  /**
+   * Deletes the rows and links that have one of {@code ids} in {@code column}. Returns the IDs of
+   * those that can have rows below them.
+   */
+  private Set<String> deleteNodes(String column, Set<String> ids) throws SQLException {
+    Set<String> parentIds = new HashSet<>();
+    if (ids.isEmpty()) {
+      return parentIds;
+    }
+    String template = "DELETE FROM %s WHERE " + column + " = ANY (?)";
+    List<String> parentTables = new ArrayList<>(List.of(database.getLinksTable()));
+    for (Table table : mapping.getTables()) {
+      String name = database.qualifyName(table.name());
+      if (mapping.canHaveRowsBelow(table)) {
+        parentTables.add(name);
+      } else {
+        database.execute(template.formatted(name), List.of(ids));
+      }
+    }
+    for (String name : parentTables) {
+      for (@Nullable String[] cells :
+          database.queryRows(template.formatted(name) + " RETURNING id", List.of(ids))) {
+        parentIds.add(Objects.requireNonNull(cells[0]));
+      }
+    }
+    return parentIds;
   }
 }

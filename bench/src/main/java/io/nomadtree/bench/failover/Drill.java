@@ -1,6 +1,7 @@
 package io.nomadtree.bench.failover;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.nomadtree.server.node.NodeMain;
 import java.io.IOException;
 
 /** What happens to the cluster during one storm. An instance runs once. */
@@ -24,9 +25,9 @@ abstract class Drill {
     return 0;
   }
 
-  /** Returns the limit of each warm-up. A whole one takes about 80 s. */
+  /** Returns the limit of each warm-up. */
   int getWarmUpSeconds() {
-    return 25;
+    return NodeMain.DEFAULT_WARM_UP_SECONDS;
   }
 
   /** Edits the settings that override the simulator's workload. */

@@ -21,6 +21,7 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
@@ -33,14 +34,19 @@ final class DrillCluster implements Closeable {
   private static final int ZONE_COUNT = 3;
 
   private static final int MAX_CAUGHT_UP_LAG = 500;
+  private static final int STEP_TIMEOUT_SECONDS = 60;
+  private static final int MAX_ERROR_LENGTH = 300;
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
 
   final LocalCluster nodes;
   private final Deployment deployment;
+  private final Duration stepTimeout;
   private final List<DelayProxy> proxies = new ArrayList<>();
 
   DrillCluster(Path path, Drill drill, List<String> cores, List<String> jvmOptions)
       throws IOException {
     deployment = drill.deployment;
+    stepTimeout = Duration.ofSeconds(STEP_TIMEOUT_SECONDS + drill.getWarmUpSeconds());
     int nodeCount = deployment.nodeCount;
     ClusterLayout layout =
         Ports.createLayout(
@@ -80,13 +86,49 @@ final class DrillCluster implements Closeable {
   }
 
   /** Restarts one node as the rolling restart of docs/operations/operations.md does. */
-  void restartNode(int nodeId) throws IOException {
+  void restartNode(int nodeId) throws IOException, InterruptedException {
     nodes.stopNode(nodeId);
     nodes.startNode(nodeId);
-    nodes
-        .getClient()
-        .awaitStatus(
-            status -> status.isHealthy() && !status.isWarmingUp() && isCaughtUp(status, nodeId));
+    awaitReady(nodeId);
+  }
+
+  void awaitReady(int nodeId) throws IOException, InterruptedException {
+    awaitStatus(
+        "the restart of node " + nodeId,
+        status -> status.isHealthy() && !status.isWarmingUp() && isCaughtUp(status, nodeId));
+  }
+
+  /** Waits for {@code condition} with all nodes running. Throws if one exits, or on a timeout. */
+  void awaitStatus(String step, Predicate<ClusterStatus> condition)
+      throws IOException, InterruptedException {
+    long deadlineNanos = System.nanoTime() + stepTimeout.toNanos();
+    while (true) {
+      for (int nodeId : nodes.getNodeIds()) {
+        if (!nodes.isRunning(nodeId)) {
+          throw new IOException(
+              "node %d exited during %s: %s".formatted(nodeId, step, findLastError(nodeId)));
+        }
+      }
+      ClusterStatus status = nodes.getStatus();
+      if (condition.test(status)) {
+        return;
+      }
+      if (System.nanoTime() - deadlineNanos >= 0) {
+        throw new IOException(
+            "%s did not end within %d s: %s"
+                .formatted(
+                    step, stepTimeout.toSeconds(), String.join("; ", status.listProblems())));
+      }
+      Thread.sleep(POLL_INTERVAL);
+    }
+  }
+
+  private String findLastError(int nodeId) throws IOException {
+    try (Stream<String> lines = Files.lines(nodes.getLogFile(nodeId))) {
+      String line =
+          lines.filter(each -> each.contains("ERROR")).reduce("no error", (_, last) -> last);
+      return line.substring(0, Math.min(line.length(), MAX_ERROR_LENGTH));
+    }
   }
 
   /** Returns how often a node has begun to lead a group. */

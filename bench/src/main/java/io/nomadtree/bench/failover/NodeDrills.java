@@ -1,9 +1,9 @@
 package io.nomadtree.bench.failover;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.nomadtree.server.node.NodeMain;
 import io.nomadtree.simulator.device.Parallel;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Locale;
 
 /** The drills in which nodes of a cluster of three fail. */
@@ -46,23 +46,49 @@ final class NodeDrills {
   }
 
   /**
-   * Two nodes in turn get SIGTERM, start again and become ready. A third would repeat the second.
+   * One whole step of a rolling restart: a restarted node ends its warm-up and takes over, and the
+   * next one gets SIGTERM at once and starts again. The first warm-up begins before the storm,
+   * which would otherwise need twice the devices.
    */
   static final class RollingRestart extends Drill {
+    private static final Duration HEAD_START = Duration.ofSeconds(55);
+
+    /** The second node opens its port within this time. */
+    private static final int RESTART_SECONDS = 20;
+
     RollingRestart() {
-      super(Deployment.TWO_OF_THREE_NODES, 90);
+      super(Deployment.TWO_OF_THREE_NODES, 58);
+    }
+
+    /** It ends the warm-up by second 37 of the storm. A whole one takes 85 to 120 s. */
+    @Override
+    int getWarmUpSeconds() {
+      return 100;
+    }
+
+    @Override
+    void prepareEvents(DrillRun run) throws IOException, InterruptedException {
+      run.nodes.stopNode(1);
+      run.nodes.startNode(1);
+      Thread.sleep(HEAD_START);
     }
 
     @Override
     void runEvents(DrillRun run) throws Exception {
-      run.measureEvent(
+      run.cluster.awaitReady(1);
+      double readySeconds = run.getSeconds();
+      if (readySeconds < NORMAL_START_SECONDS) {
+        run.addRow("takeover", _ -> "INCOMPLETE: the warm-up ended before the full rate");
+      }
+      run.nodes.stopNode(2);
+      run.nodes.startNode(2);
+      run.checkInsideStorm("restart", readySeconds + RESTART_SECONDS);
+      run.addRow(
           "rolling-restart",
-          EVENT_START_SECONDS,
-          stormSeconds,
-          () -> {
-            run.cluster.restartNode(1);
-            run.cluster.restartNode(2);
-          });
+          waits ->
+              waits.filterOverlapping(NORMAL_START_SECONDS, stormSeconds).formatPercentiles()
+                  + " takeover_at_s="
+                  + Math.round(readySeconds));
     }
   }
 
@@ -119,12 +145,6 @@ final class NodeDrills {
     @Override
     int getFixedRate() {
       return 500;
-    }
-
-    /** The storm has no ramp. */
-    @Override
-    int getWarmUpSeconds() {
-      return NodeMain.DEFAULT_WARM_UP_SECONDS;
     }
 
     @Override

@@ -3,6 +3,7 @@ package io.nomadtree.bench.failover;
 import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.protocol.ClusterMap;
 import io.nomadtree.protocol.ClusterSettings;
+import io.nomadtree.server.cluster.ClusterStatus;
 import io.nomadtree.simulator.device.Parallel;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -47,6 +48,11 @@ final class RollingUpgrade extends Drill {
     run.measureEvent(
         "upgrade-of-the-rest", run.getSeconds(), 0, () -> restartNodes(run, nextRelease, 3, 1));
     checkLogs(run, false);
+    if (run.getSeconds() > stormSeconds) {
+      throw new IOException(
+          "the restarts outlasted the storm of %d s, so no sync can use the new formats; use an idle machine"
+              .formatted(stormSeconds));
+    }
     run.measureEvent("finalize", run.getSeconds(), 5, () -> finalizeUpgrade(run));
     Thread.sleep(5000);
     checkLogs(run, true);
@@ -64,25 +70,24 @@ final class RollingUpgrade extends Drill {
 
   /** Each node leads again before the next one stops, so that both releases coordinate commits. */
   private static void restartNodes(DrillRun run, Map<String, String> release, int... nodeIds)
-      throws IOException {
+      throws IOException, InterruptedException {
     run.nodes.setNodeEnvironment(release);
     for (int nodeId : nodeIds) {
       run.cluster.restartNode(nodeId);
-      run.nodes.awaitSettled();
+      run.cluster.awaitStatus("the return of the leaderships", ClusterStatus::isSettled);
     }
   }
 
-  private static void finalizeUpgrade(DrillRun run) throws IOException {
+  private static void finalizeUpgrade(DrillRun run) throws IOException, InterruptedException {
     run.nodes
         .getClient()
         .configureCluster(ClusterSettings.newBuilder().setClusterVersion(NEXT_VERSION).build());
-    run.nodes
-        .getClient()
-        .awaitStatus(
-            status -> {
-              ClusterMap map = status.clusterMap();
-              return map != null && map.getActiveClusterVersion() == NEXT_VERSION;
-            });
+    run.cluster.awaitStatus(
+        "the activation of version " + NEXT_VERSION,
+        status -> {
+          ClusterMap map = status.clusterMap();
+          return map != null && map.getActiveClusterVersion() == NEXT_VERSION;
+        });
   }
 
   private static void checkRefused(String expectedText, Parallel.Task step) throws Exception {

@@ -19,6 +19,7 @@ import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -38,14 +39,19 @@ final class MirrorMeter implements StormObserver {
   private final StormObserver next;
   private final Mapping mapping;
   private final String url;
+  private final int warmUpReplyCount;
   private final LongStream.Builder lagMicros = LongStream.builder();
+  private final LongStream.Builder warmLagMicros = LongStream.builder();
   private final FutureTask<Void> follower = new FutureTask<>(this::followFeed);
   private final FutureTask<Void> sampler = new FutureTask<>(this::sampleLag);
   private @Nullable ClusterEndpoint endpoint;
-  private int replyCount;
+  private final AtomicInteger replyCount = new AtomicInteger();
   private volatile boolean hasStormEnded;
 
-  MirrorMeter(StormObserver next, Path mappingFile, String url) throws IOException {
+  /** The lag after {@code warmUpReplyCount} replies is also printed by itself. */
+  MirrorMeter(StormObserver next, Path mappingFile, String url, int warmUpReplyCount)
+      throws IOException {
+    this.warmUpReplyCount = warmUpReplyCount;
     this.next = next;
     this.url = url;
     mapping = Mapping.readFile(mappingFile);
@@ -61,10 +67,8 @@ final class MirrorMeter implements StormObserver {
 
   @Override
   public void onReply(SyncTiming timing) {
-    synchronized (this) {
-      if (++replyCount == UNSAMPLED_REPLY_COUNT) {
-        Thread.ofPlatform().daemon().start(sampler);
-      }
+    if (replyCount.incrementAndGet() == UNSAMPLED_REPLY_COUNT) {
+      Thread.ofPlatform().daemon().start(sampler);
     }
     next.onReply(timing);
   }
@@ -88,10 +92,12 @@ final class MirrorMeter implements StormObserver {
     Percentiles lag = Percentiles.ofMicros(lagMicros.build());
     System.out.printf(
         Locale.ROOT,
-        "mirror_lag_p50_ms=%.0f mirror_lag_p99_ms=%.0f mirror_lag_max_ms=%.0f equal_rows=%d copy_seconds=%.1f%n",
+        "mirror_lag_p50_ms=%.0f mirror_lag_p99_ms=%.0f mirror_lag_max_ms=%.0f"
+            + " mirror_warm_lag_max_ms=%.0f equal_rows=%d copy_seconds=%.1f%n",
         lag.p50(),
         lag.p99(),
         lag.max(),
+        Percentiles.ofMicros(warmLagMicros.build()).max(),
         compareSchemas(),
         copySeconds);
   }
@@ -122,11 +128,15 @@ final class MirrorMeter implements StormObserver {
   private Void sampleLag() throws SQLException, InterruptedException {
     try (Connection connection = new DatabaseAddress(url, FOLLOWED_SCHEMA).openConnection()) {
       for (; !hasStormEnded; Thread.sleep(SAMPLE_MILLIS)) {
-        lagMicros.add(
+        long micros =
             queryNumber(
                 connection,
                 "SELECT (1e6 * extract(epoch FROM now() - coalesce(last_commit_at, updated_at)))::bigint"
-                    + " FROM followed.nomadtree_mirror"));
+                    + " FROM followed.nomadtree_mirror");
+        lagMicros.add(micros);
+        if (replyCount.get() >= warmUpReplyCount) {
+          warmLagMicros.add(micros);
+        }
       }
     }
     return null;

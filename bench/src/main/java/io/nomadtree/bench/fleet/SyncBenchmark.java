@@ -81,7 +81,7 @@ public final class SyncBenchmark implements Callable<Integer> {
                     profileEvent, profileFile, common.temporaryDirectory));
     Path mappingFile = common.workloadDirectory.resolveSibling("postgres/mirror-tables.json");
     StormObserver observer =
-        mirrorUrl == null ? meter : new MirrorMeter(meter, mappingFile, mirrorUrl);
+        mirrorUrl == null ? meter : new MirrorMeter(meter, mappingFile, mirrorUrl, syncCount / 2);
     Report report =
         common.runSimulation(workload, hasIndexes ? new IndexedStorm(observer) : observer);
     if (profileFile != null) {

@@ -97,16 +97,9 @@ public final class SimulateCommand implements Callable<Integer> {
         description = "Holds the secret that the device processes present.")
     private Path joinKeyFile;
 
-    @Option(
-        names = "--clock-uncertainty-millis",
-        paramLabel = "N",
-        defaultValue = "100",
-        description = "The largest error of any machine's clock (default: ${DEFAULT-VALUE}).")
-    private int clockUncertaintyMillis;
-
     SimulationOptions.RemoteDevices resolve() throws IOException {
       return new SimulationOptions.RemoteDevices(
-          address, SimulateDevicesCommand.readJoinKey(joinKeyFile), clockUncertaintyMillis);
+          address, SimulateDevicesCommand.readJoinKey(joinKeyFile));
     }
   }
 

@@ -56,7 +56,8 @@ public final class Failover {
   /**
    * Starts the timeout.
    *
-   * @param urlIndex shared by the operations of one client, so that they stay with a working node
+   * @param urlIndex shared by the operations of one client, so that they stay with a working node.
+   *     A negative one moves down the list, so that a failed node's clients go to two others
    */
   public Failover(ClientOptions options, AtomicInteger urlIndex, Duration timeout) {
     this.options = options;
@@ -65,9 +66,11 @@ public final class Failover {
     deadlineMillis = options.clock().getMonotonicMillis() + timeoutMillis;
   }
 
-  /** Makes this and later operations of the client use the URL at {@code index} until it fails. */
-  void selectUrl(int index) {
-    urlIndex.set(index);
+  /**
+   * Makes this and later operations use the URL at {@code index} of {@code count} until it fails.
+   */
+  void selectUrl(int index, int count) {
+    urlIndex.updateAndGet(previous -> previous < 0 ? index - count : index);
   }
 
   public long getRemainingMillis() {
@@ -104,9 +107,7 @@ public final class Failover {
             idleTimeoutMillis,
             timeoutCount == 0 && urlCount > 1 ? FIRST_CONNECT_TIMEOUT_MILLIS : idleTimeoutMillis,
             0,
-            urlCount > 1
-                ? urls.get(Math.floorMod(index + computeStride(urlCount), urlCount))
-                : null);
+            urlCount > 1 ? urls.get(Math.floorMod(getNextIndex(index), urlCount)) : null);
     return call;
   }
 
@@ -172,7 +173,7 @@ public final class Failover {
       lastFailure = (call == null ? "" : call.url() + ": ") + failure.getMessage();
     }
     // Concurrent operations that fail on one node advance the shared index only once.
-    urlIndex.compareAndSet(calledUrlIndex, calledUrlIndex + computeStride(urlCount));
+    urlIndex.compareAndSet(calledUrlIndex, getNextIndex(calledUrlIndex));
     boolean hasUntriedUrl = failure instanceof IOException && failureCount < urlCount;
     if (hasUntriedUrl && failureCount == 1 && failure instanceof ConnectException) {
       return 0;
@@ -185,6 +186,10 @@ public final class Failover {
       delayMillis = Math.max(delayMillis, requestedMillis / 2 + drawJitter(requestedMillis));
     }
     return Math.min(delayMillis, getRemainingMillis());
+  }
+
+  private int getNextIndex(int index) {
+    return index + (index < 0 ? -1 : 1) * computeStride(urlCount);
   }
 
   /**

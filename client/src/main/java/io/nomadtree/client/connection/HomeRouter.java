@@ -31,9 +31,10 @@ public final class HomeRouter {
     }
     lastAddress = homeAddress;
     lastSelectionMillis = nowMillis;
-    int index = findUrlIndex(options.urls().get(), homeAddress);
+    List<String> urls = options.urls().get();
+    int index = findUrlIndex(urls, homeAddress);
     if (index >= 0) {
-      failover.selectUrl(index);
+      failover.selectUrl(index, urls.size());
     }
   }
 

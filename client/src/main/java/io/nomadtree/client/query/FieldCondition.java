@@ -65,6 +65,13 @@ public final class FieldCondition {
     return isNegated;
   }
 
+  /** Returns all that decides its result, as nested lists of texts and booleans. */
+  List<?> listKeyParts() {
+    List<Object> parts = new ArrayList<>(List.of(field, isNegated));
+    ranges.forEach(range -> parts.add(List.of(range.lower(), range.upper())));
+    return parts;
+  }
+
   @Override
   public boolean equals(@Nullable Object other) {
     return other instanceof FieldCondition condition

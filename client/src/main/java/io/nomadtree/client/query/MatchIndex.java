@@ -14,7 +14,7 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /** The sorted matches of a query: a packed index, and a small one of the changes since. */
-final class MatchIndex implements Accumulator {
+final class MatchIndex implements Accumulator<List<NodeId>> {
   static final int MAX_MATCH_COUNT = 1_000_000;
 
   /** Each update sorts the changes, and each merge copies the packed index. */
@@ -41,14 +41,18 @@ final class MatchIndex implements Accumulator {
   }
 
   @Override
-  public Runnable addMatches(List<Match> matches) {
+  public List<NodeId> addMatches(List<Match> matches) {
     for (Match match : matches) {
       addedEntries.put(
           match.id(), ChildIndex.Entry.of(match.id(), match.row().subList(0, fieldCount)));
     }
     checkMatchCount(addedEntries.size());
-    List<NodeId> ids = matches.stream().map(Match::id).collect(Collectors.toList());
-    return () -> removedIds.addAll(ids);
+    return matches.stream().map(Match::id).collect(Collectors.toList());
+  }
+
+  @Override
+  public void removeBlock(List<NodeId> ids) {
+    removedIds.addAll(ids);
   }
 
   @Override

@@ -1,6 +1,8 @@
 package io.nomadtree.client.query;
 
+import com.google.protobuf.ByteString;
 import io.nomadtree.client.query.Accumulator.Match;
+import io.nomadtree.client.query.MatchEntries.Entry;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.protocol.Value;
 import java.util.ArrayList;
@@ -19,34 +21,13 @@ import org.jspecify.annotations.Nullable;
  * with the orders and not with their lines, and an update reads the changed blocks and their
  * ancestors. Not thread-safe, and unusable after an exception.
  */
-final class MatchTree<A extends Accumulator> {
+final class MatchTree<B> {
   private static final int MAX_BLOCK_NODE_COUNT = 64;
 
-  /** A block, or a node whose children are entries. A block without matches has no entry. */
-  private static final class Entry {
-    final NodeId id;
-    final int level;
-    final int incarnation;
-    final Value[] row;
-    @Nullable Entry parent;
-
-    /** Null for a block. */
-    @Nullable Set<Entry> children;
-
-    @Nullable Runnable removeMatches;
-
-    Entry(QuerySource.Node node, int level, Value[] row) {
-      id = node.getId();
-      this.level = level;
-      incarnation = node.getIncarnation();
-      this.row = row;
-    }
-  }
-
   /** A scanned subtree, with the matches that the accumulator does not have yet. */
-  private record Scan(Entry entry, List<Match> matches, int nodeCount) {}
+  private record Scan<B>(Entry<B> entry, List<Match> matches, int nodeCount) {}
 
-  final A accumulator;
+  final Accumulator<B> accumulator;
 
   /** The nodes that changed since the last update, with their former and new parents. */
   private final Set<NodeId> changedIds = new HashSet<>(Set.of(NodeId.ROOT));
@@ -55,9 +36,10 @@ final class MatchTree<A extends Accumulator> {
   private final Set<NodeId> changedParents = new HashSet<>();
 
   private final Selection selection;
-  private final Map<NodeId, Entry> entries = new HashMap<>();
+  private final MatchEntries<B> entries;
 
-  MatchTree(Selection selection, A accumulator) {
+  MatchTree(Selection selection, Accumulator<B> accumulator) {
+    entries = new MatchEntries<>(accumulator);
     this.selection = selection;
     this.accumulator = accumulator;
   }
@@ -72,13 +54,33 @@ final class MatchTree<A extends Accumulator> {
     return changedIds.size();
   }
 
-  <N extends QuerySource.Node> void update(QuerySource<N> source) {
-    if (!changedIds.isEmpty()) {
-      new Update<>(source).run();
-      changedIds.clear();
-      changedParents.clear();
-      accumulator.finishUpdate();
+  /** Returns the number of nodes that it has read. */
+  <N extends QuerySource.Node> int update(QuerySource<N> source) {
+    if (changedIds.isEmpty()) {
+      return 0;
     }
+    Update<N> update = new Update<>(source);
+    update.run();
+    changedIds.clear();
+    changedParents.clear();
+    accumulator.finishUpdate();
+    return update.readCount;
+  }
+
+  /** It follows {@link #update}. Returns null for a tree that cannot be stored. */
+  @Nullable ByteString serialize(QuerySource<?> source) {
+    Set<NodeId> localIds = new HashSet<>();
+    for (QuerySource.Change change : source.getChangeLog()) {
+      localIds.add(change.id());
+      localIds.add(change.parent());
+    }
+    return entries.serialize(localIds);
+  }
+
+  void restore(SnapshotStore.Snapshot snapshot) {
+    // The local changes of that view can be gone.
+    entries.restore(snapshot.content()).forEach(id -> recordChange(new QuerySource.Change(id, id)));
+    snapshot.changedIds().forEach(id -> recordChange(new QuerySource.Change(id, id)));
   }
 
   /**
@@ -89,7 +91,8 @@ final class MatchTree<A extends Accumulator> {
     private final QuerySource<N> source;
     private final Set<NodeId> markedIds = new HashSet<>();
     private final Map<NodeId, List<N>> markedChildren = new HashMap<>();
-    private final Map<NodeId, Entry> detached = new HashMap<>();
+    private final Map<NodeId, Entry<B>> detached = new HashMap<>();
+    private int readCount;
 
     Update(QuerySource<N> source) {
       this.source = source;
@@ -97,22 +100,33 @@ final class MatchTree<A extends Accumulator> {
 
     void run() {
       changedIds.forEach(this::markLineage);
+      // A changed block has a marked parent, or ends with an ancestor.
+      listMarkedEntries().forEach(entries::unpackBlocks);
+      for (Entry<B> entry : listMarkedEntries()) {
+        detached.put(entry.id, entry);
+        entries.detach(entry);
+      }
       if (markedIds.contains(NodeId.ROOT)) {
         N root = Objects.requireNonNull(source.findLiveNode(NodeId.ROOT));
         addScan(null, visitNode(root, 0, selection.createEmptyRow()));
       }
-      detached.values().forEach(this::removeSubtree);
+      detached.values().forEach(entries::removeSubtree);
+    }
+
+    private List<Entry<B>> listMarkedEntries() {
+      List<Entry<B>> marked = new ArrayList<>();
+      for (NodeId id : markedIds) {
+        Entry<B> entry = entries.find(id);
+        if (entry != null) {
+          marked.add(entry);
+        }
+      }
+      return marked;
     }
 
     private void markLineage(NodeId changedId) {
       for (NodeId id = changedId; id != null && markedIds.add(id); ) {
-        Entry entry = entries.get(id);
-        if (entry != null) {
-          detached.put(id, entry);
-          if (entry.parent != null) {
-            Objects.requireNonNull(entry.parent.children).remove(entry);
-          }
-        }
+        readCount++;
         N node = source.findLiveNode(id);
         id = node == null ? null : node.findParent();
         if (node != null && id != null) {
@@ -121,9 +135,9 @@ final class MatchTree<A extends Accumulator> {
       }
     }
 
-    private Scan visitNode(N node, int level, Value[] parentRow) {
+    private Scan<B> visitNode(N node, int level, Value[] parentRow) {
       Value[] row = selection.extendRow(parentRow, level, node);
-      Entry entry = detached.get(node.getId());
+      Entry<B> entry = detached.get(node.getId());
       if (entry == null
           || (entry.children == null && hasChangeBelow(entry.id))
           || entry.level != level
@@ -138,26 +152,27 @@ final class MatchTree<A extends Accumulator> {
         }
       }
       // The count makes its parent keep it as an entry.
-      return new Scan(entry, List.of(), MAX_BLOCK_NODE_COUNT + 1);
+      return new Scan<>(entry, List.of(), MAX_BLOCK_NODE_COUNT + 1);
     }
 
     private boolean hasChangeBelow(NodeId id) {
       return changedParents.contains(id) || markedChildren.containsKey(id);
     }
 
-    private Scan scanSubtree(N node, int level, Value[] row) {
-      Entry entry = new Entry(node, level, row);
+    private Scan<B> scanSubtree(N node, int level, Value[] row) {
+      readCount++;
+      Entry<B> entry = new Entry<>(node.getId(), level, node.getIncarnation(), row);
       List<Match> matches = new ArrayList<>(1);
       if (selection.isMatch(level, row)) {
         matches.add(new Match(entry.id, Arrays.asList(row)));
       }
       if (!selection.canHaveMatchBelow(level, row)) {
-        return new Scan(entry, matches, 1);
+        return new Scan<>(entry, matches, 1);
       }
       int nodeCount = 1;
-      List<Scan> scans = new ArrayList<>();
+      List<Scan<B>> scans = new ArrayList<>();
       for (N child : selection.listChildren(source, node, level)) {
-        Scan scan = visitNode(child, level + 1, row);
+        Scan<B> scan = visitNode(child, level + 1, row);
         scans.add(scan);
         nodeCount += scan.nodeCount();
       }
@@ -166,32 +181,18 @@ final class MatchTree<A extends Accumulator> {
       } else {
         entry.children = new HashSet<>();
         scans.forEach(scan -> addScan(entry, scan));
+        entries.packBlocks(entry);
       }
-      return new Scan(entry, matches, nodeCount);
+      return new Scan<>(entry, matches, nodeCount);
     }
 
-    private void addScan(@Nullable Entry parent, Scan scan) {
-      Entry entry = scan.entry();
+    private void addScan(@Nullable Entry<B> parent, Scan<B> scan) {
+      Entry<B> entry = scan.entry();
       if (!scan.matches().isEmpty()) {
-        entry.removeMatches = accumulator.addMatches(scan.matches());
+        entry.block = accumulator.addMatches(scan.matches());
       }
-      if (entry.removeMatches != null || entry.children != null) {
-        entries.put(entry.id, entry);
-        entry.parent = parent;
-        if (parent != null) {
-          Objects.requireNonNull(parent.children).add(entry);
-        }
-      }
-    }
-
-    private void removeSubtree(Entry entry) {
-      // A scan can have made a new entry for the same node.
-      entries.remove(entry.id, entry);
-      if (entry.removeMatches != null) {
-        entry.removeMatches.run();
-      }
-      if (entry.children != null) {
-        entry.children.forEach(this::removeSubtree);
+      if (entry.block != null || entry.children != null) {
+        entries.attach(entry, parent);
       }
     }
   }

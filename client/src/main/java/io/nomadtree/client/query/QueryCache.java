@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.concurrent.CopyOnWriteArraySet;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -27,9 +28,25 @@ public final class QueryCache {
 
   static final int MAX_UNLEASED_QUERY_COUNT = 4;
 
+  /** A query that would read more nodes after a restart is stored. */
+  private static final int MAX_UNSTORED_COUNT = 10_000;
+
+  private static final class QueryState {
+    final MatchTree<?> tree;
+
+    /** About how many nodes the query would read after a restart. */
+    long unstoredCount;
+
+    boolean isStored;
+
+    QueryState(MatchTree<?> tree) {
+      this.tree = tree;
+    }
+  }
+
   /** Keeps the queries that the last run of a live query has used. */
   public final class Lease {
-    private final Set<List<?>> keys = new HashSet<>();
+    private final Set<String> keys = new HashSet<>();
 
     public <T extends @Nullable Object> T runQuery(Supplier<T> query) {
       Lease outerLease = currentLease;
@@ -49,7 +66,7 @@ public final class QueryCache {
   }
 
   /** The least recently used comes first. */
-  private final Map<List<?>, MatchTree<?>> trees = new LinkedHashMap<>();
+  private final Map<String, QueryState> states = new LinkedHashMap<>();
 
   private final Set<Lease> leases = new CopyOnWriteArraySet<>();
   private @Nullable Lease currentLease;
@@ -63,16 +80,30 @@ public final class QueryCache {
   }
 
   public boolean isEmpty() {
-    return trees.isEmpty();
+    return states.isEmpty();
   }
 
   public void clear() {
-    trees.clear();
+    states.clear();
   }
 
   /** Takes the nodes that have changed, with their former and new parents. */
   public void markChanged(Collection<NodeId> ids) {
+    states.values().forEach(state -> state.unstoredCount += ids.size());
     recordChanges(ids.stream().map(id -> new Change(id, id)));
+  }
+
+  /** Writes the snapshots again, after an erasure has deleted them. */
+  public void replaceSnapshots(QuerySource<?> source) {
+    followChangeLog(source.getChangeLog());
+    new LinkedHashMap<>(states)
+        .forEach(
+            (key, state) -> {
+              if (state.isStored) {
+                state.unstoredCount += MAX_UNSTORED_COUNT + 1;
+                updateState(source, key, state);
+              }
+            });
   }
 
   public ChildPage queryNodes(
@@ -83,39 +114,67 @@ public final class QueryCache {
       Function<NodeId, TreeNode> loadNode) {
     List<String> fields = query.listIndexFields();
     List<FieldCondition> conditions = List.copyOf(where);
-    List<?> key = List.of(pattern, conditions, fields);
+    String key = formatKey(List.of("nodes", pattern, conditions, fields));
     Selection selection = new Selection(pattern, fields, conditions);
     return updateTree(source, key, selection, new MatchIndex(fields.size()), MatchIndex.class)
         .selectPage(query, loadNode);
   }
 
   public List<TotalsGroup> queryTotals(QuerySource<?> source, String pattern, TotalsQuery query) {
-    List<?> key =
-        List.of(
-            pattern,
-            query.conditions,
-            query.groupFields,
-            query.sums,
-            query.words,
-            query.searchFields);
+    String key = formatKey(List.of("totals", pattern, query.listKeyParts()));
     Selection selection = new Selection(pattern, query.listFields(), query.conditions);
     return updateTree(source, key, selection, new Totals(query), Totals.class).listGroups();
   }
 
-  private <A extends Accumulator> A updateTree(
-      QuerySource<?> source, List<?> key, Selection selection, A empty, Class<A> type) {
+  private <A extends Accumulator<?>> A updateTree(
+      QuerySource<?> source, String key, Selection selection, A empty, Class<A> type) {
     followChangeLog(source.getChangeLog());
-    // It stays removed if the update throws.
-    MatchTree<?> cached = trees.remove(key);
-    MatchTree<?> tree = cached != null ? cached : new MatchTree<>(selection, empty);
-    tree.update(source);
-    trees.put(key, tree);
+    QueryState known = states.get(key);
+    QueryState state = known != null ? known : createState(source, key, selection, empty);
+    updateState(source, key, state);
     if (currentLease != null) {
       currentLease.keys.add(key);
     } else {
       evictQueries();
     }
-    return type.cast(tree.accumulator);
+    return type.cast(state.tree.accumulator);
+  }
+
+  private void updateState(QuerySource<?> source, String key, QueryState state) {
+    // It stays removed if the update throws.
+    boolean isNew = states.remove(key) == null;
+    int readCount = state.tree.update(source);
+    states.put(key, state);
+    // Local changes do not count, so that no save waits for a snapshot.
+    state.unstoredCount += isNew ? readCount : 0;
+    if (state.unstoredCount > MAX_UNSTORED_COUNT) {
+      state.unstoredCount = 0;
+      state.isStored = true;
+      source.getSnapshotStore().putSnapshot(key, () -> state.tree.serialize(source));
+    }
+  }
+
+  private QueryState createState(
+      QuerySource<?> source, String key, Selection selection, Accumulator<?> empty) {
+    QueryState state = new QueryState(new MatchTree<>(selection, empty));
+    SnapshotStore.Snapshot snapshot = source.getSnapshotStore().findSnapshot(key);
+    if (snapshot != null) {
+      state.isStored = true;
+      state.tree.restore(snapshot);
+      changeLog.forEach(state.tree::recordChange);
+    }
+    return state;
+  }
+
+  /** Different parts give different keys, in every run of the program. */
+  private static String formatKey(Object part) {
+    if (part instanceof FieldCondition condition) {
+      return formatKey(condition.listKeyParts());
+    } else if (part instanceof List<?> parts) {
+      return parts.stream().map(QueryCache::formatKey).collect(Collectors.joining("", "[", "]"));
+    }
+    String text = part.toString();
+    return text.length() + ":" + text;
   }
 
   @SuppressWarnings("ReferenceEquality") // Each view has its own log.
@@ -130,15 +189,15 @@ public final class QueryCache {
   }
 
   private void recordChanges(Stream<Change> changes) {
-    if (!trees.isEmpty()) {
-      changes.forEach(change -> trees.values().forEach(tree -> tree.recordChange(change)));
-      trees.values().removeIf(tree -> tree.getChangedCount() > MAX_CHANGED_ID_COUNT);
+    if (!states.isEmpty()) {
+      changes.forEach(change -> states.values().forEach(state -> state.tree.recordChange(change)));
+      states.values().removeIf(state -> state.tree.getChangedCount() > MAX_CHANGED_ID_COUNT);
     }
   }
 
   private void evictQueries() {
-    List<List<?>> keys = new ArrayList<>(trees.keySet());
+    List<String> keys = new ArrayList<>(states.keySet());
     leases.forEach(lease -> keys.removeAll(lease.keys));
-    keys.subList(0, Math.max(0, keys.size() - MAX_UNLEASED_QUERY_COUNT)).forEach(trees::remove);
+    keys.subList(0, Math.max(0, keys.size() - MAX_UNLEASED_QUERY_COUNT)).forEach(states::remove);
   }
 }

@@ -34,4 +34,6 @@ public interface QuerySource<N extends QuerySource.Node> {
 
   /** Returns the view's own append-only log of local transactions and their rollbacks. */
   List<Change> getChangeLog();
+
+  SnapshotStore getSnapshotStore();
 }

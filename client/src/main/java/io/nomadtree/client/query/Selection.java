@@ -5,6 +5,7 @@ import io.nomadtree.core.Values;
 import io.nomadtree.core.rules.PathPatterns;
 import io.nomadtree.protocol.Value;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -38,7 +39,9 @@ final class Selection {
   }
 
   Value[] createEmptyRow() {
-    return new Value[columns.size()];
+    Value[] row = new Value[columns.size()];
+    Arrays.fill(row, Value.getDefaultInstance());
+    return row;
   }
 
   /** Returns a copy of {@code parentRow} with the values of {@code node}. */

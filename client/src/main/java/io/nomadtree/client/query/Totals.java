@@ -15,8 +15,9 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** The groups of a {@link TotalsQuery}. Decimals are exact, so a removal subtracts. */
-final class Totals implements Accumulator {
-  private static final class Subtotal {
+final class Totals
+    implements Accumulator<List<Totals.Subtotal>>, Accumulator.Codec<List<Totals.Subtotal>> {
+  static final class Subtotal {
     final List<Value> key;
     final BigDecimal[] sums;
     int count;
@@ -53,7 +54,7 @@ final class Totals implements Accumulator {
   }
 
   @Override
-  public Runnable addMatches(List<Match> matches) {
+  public List<Subtotal> addMatches(List<Match> matches) {
     Map<List<Value>, Subtotal> subtotals = new HashMap<>();
     for (Match match : matches) {
       if (containsWords(match.row())) {
@@ -66,7 +67,57 @@ final class Totals implements Accumulator {
     }
     List<Subtotal> added = List.copyOf(subtotals.values());
     addSubtotals(added, 1);
-    return () -> addSubtotals(added, -1);
+    return added;
+  }
+
+  @Override
+  public void removeBlock(List<Subtotal> block) {
+    addSubtotals(block, -1);
+  }
+
+  @Override
+  public Codec<List<Subtotal>> findCodec() {
+    return this;
+  }
+
+  @Override
+  public StoredBlock encodeBlock(List<Subtotal> block) {
+    StoredBlock.Builder stored = StoredBlock.newBuilder();
+    for (Subtotal subtotal : block) {
+      StoredSubtotal.Builder each =
+          StoredSubtotal.newBuilder()
+              .addAllKey(subtotal.key)
+              .setCount(subtotal.count)
+              .setInvalidCount(subtotal.invalidCount);
+      for (BigDecimal sum : subtotal.sums) {
+        each.addSums(sum.toString());
+      }
+      stored.addSubtotals(each);
+    }
+    return stored.build();
+  }
+
+  @Override
+  public List<Subtotal> decodeBlock(StoredBlock stored) {
+    List<Subtotal> block = new ArrayList<>();
+    for (StoredSubtotal each : stored.getSubtotalsList()) {
+      Subtotal subtotal = new Subtotal(List.copyOf(each.getKeyList()), each.getSumsCount());
+      subtotal.count = each.getCount();
+      subtotal.invalidCount = each.getInvalidCount();
+      Arrays.setAll(subtotal.sums, index -> new BigDecimal(each.getSums(index)));
+      block.add(subtotal);
+    }
+    return block;
+  }
+
+  @Override
+  public StoredBlock encodeResult() {
+    return encodeBlock(new ArrayList<>(totals.values()));
+  }
+
+  @Override
+  public void restoreResult(StoredBlock stored) {
+    addSubtotals(decodeBlock(stored), 1);
   }
 
   @Override

@@ -65,6 +65,14 @@ public final class TotalsQuery {
     return fields;
   }
 
+  /** Returns all that decides its result, as nested lists. */
+  List<?> listKeyParts() {
+    List<Object> parts = new ArrayList<>(List.of(conditions, words, searchFields));
+    groupFields.forEach(each -> parts.add(List.of(each.field(), each.prefixLength())));
+    sums.forEach(sum -> parts.add(List.of(sum.name(), sum.factors())));
+    return parts;
+  }
+
   private TotalsQuery copyWith(Consumer<TotalsQuery> change) {
     TotalsQuery copy = new TotalsQuery();
     copy.conditions.addAll(conditions);

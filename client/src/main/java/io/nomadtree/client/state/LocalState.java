@@ -357,6 +357,13 @@ public final class LocalState implements AutoCloseable {
         });
   }
 
+  /** As {@link QueryCache#replaceSnapshots}. The caller holds the lock. */
+  void replaceSnapshots() {
+    if (!queries.isEmpty()) {
+      getView().replaceSnapshots();
+    }
+  }
+
   private LocalView getView() {
     if (view == null) {
       view = buildView(stores.getCurrent(), queries);

@@ -257,6 +257,7 @@ public final class SyncState {
           outbox.deleteErasedAttachments();
           store.purgeFiles();
           selected.updateState(state -> state.setErasureRevision(erasureRevision));
+          local.replaceSnapshots();
         });
   }
 

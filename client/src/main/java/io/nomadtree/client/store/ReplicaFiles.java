@@ -103,6 +103,11 @@ final class ReplicaFiles implements AutoCloseable {
     return unreadableFile != null && Files.exists(unreadableFile);
   }
 
+  /** Returns whether the nodes are in a file that is deleted with them. */
+  boolean hasOwnFile() {
+    return database != null && number != MAIN_FILE;
+  }
+
   /** Returns whether most pages of the current file are unused, as after a large removal. */
   boolean isSparse() {
     if (database == null || number == MAIN_FILE) {

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -229,6 +230,19 @@ public final class SqliteStore implements DeviceStore {
   }
 
   @Override
+  public @Nullable Snapshot findSnapshot(String key) {
+    return readDatabase(database -> new SqliteSnapshots(database).find(key));
+  }
+
+  @Override
+  public void putSnapshot(String key, Supplier<@Nullable ByteString> serializer) {
+    ByteString content = replicas.hasOwnFile() ? serializer.get() : null;
+    if (content != null) {
+      readDatabase(database -> new SqliteSnapshots(database).tryPut(key, content));
+    }
+  }
+
+  @Override
   public void verifyReplica() {
     SqliteDatabase database = replicas.findDatabase();
     if (!isVerified && database != null) {
@@ -388,6 +402,7 @@ public final class SqliteStore implements DeviceStore {
     SqliteDatabase database = replicas.findDatabase();
     if (database != null) {
       indexes.deleteAll(database);
+      new SqliteSnapshots(database).deleteAll();
       database.purgeFile();
     }
     main.purgeFile();

@@ -4,6 +4,7 @@ import io.nomadtree.client.store.StoreException;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Values;
 import io.nomadtree.core.retry.ReferenceTrial;
+import io.nomadtree.protocol.Coverage;
 import io.nomadtree.protocol.Value;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -72,6 +73,13 @@ final class DisplayedTree implements ReferenceTrial.View {
   @Override
   public boolean isPositionedByAuthor(NodeId node) {
     return overlay.isPositioned(node);
+  }
+
+  @Override
+  public Coverage getCoverage(NodeId node) {
+    return getNode(node).scope.carriesWholeSubtree()
+        ? Coverage.WHOLE_SUBTREE
+        : Coverage.COVERAGE_UNSPECIFIED;
   }
 
   /** Returns whether the server cannot have an ensured node that the view lacks. */

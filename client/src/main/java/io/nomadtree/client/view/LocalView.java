@@ -146,6 +146,11 @@ public final class LocalView implements TreeReader {
     return queries.queryTotals(overlay, pattern, query);
   }
 
+  /** As {@link QueryCache#replaceSnapshots}. */
+  public void replaceSnapshots() {
+    queries.replaceSnapshots(overlay);
+  }
+
   String selectChildName(NodeId parent, String name) {
     return NodeNames.selectSpelling(name, spelling -> overlay.findChild(parent, spelling) != null);
   }

@@ -4,6 +4,7 @@ import io.nomadtree.client.query.ChildIndex;
 import io.nomadtree.client.query.ChildPage;
 import io.nomadtree.client.query.ChildQuery;
 import io.nomadtree.client.query.QuerySource;
+import io.nomadtree.client.query.SnapshotStore;
 import io.nomadtree.client.view.ViewNode.Position;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Scope;
@@ -132,6 +133,11 @@ final class Overlay implements QuerySource<ViewNode> {
             });
     children.removeIf(child -> !child.getName().equals(name));
     return children;
+  }
+
+  @Override
+  public SnapshotStore getSnapshotStore() {
+    return replica.getSnapshotStore();
   }
 
   @Override

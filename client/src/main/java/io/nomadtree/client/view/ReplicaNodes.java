@@ -1,6 +1,7 @@
 package io.nomadtree.client.view;
 
 import io.nomadtree.client.query.ChildIndex;
+import io.nomadtree.client.query.SnapshotStore;
 import io.nomadtree.client.store.Replica;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Scope;
@@ -53,6 +54,10 @@ final class ReplicaNodes {
 
   ChildIndex getIndex(NodeId parent, List<String> fields) {
     return replica.getIndex(parent, fields);
+  }
+
+  SnapshotStore getSnapshotStore() {
+    return replica;
   }
 
   private ViewNode cacheNode(ViewNode node) {

@@ -333,7 +333,7 @@ public final class Replayer {
       Operation.Builder displayed = Observations.observe(operation, draft.getView()).toBuilder();
       // These lists change with the watermark although the view displays the same.
       if (displayed.hasDelete()) {
-        displayed.getDeleteBuilder().clearObservedNodes();
+        displayed.getDeleteBuilder().clearObservedNodes().clearCoverage();
       } else if (displayed.hasMerge()) {
         displayed.getMergeBuilder().clearObservedNodes();
       }

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.nomadtree.core.FieldRules;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Values;
+import io.nomadtree.protocol.Coverage;
 import io.nomadtree.protocol.Expect;
 import io.nomadtree.protocol.Operation;
 import io.nomadtree.protocol.Reference;
@@ -29,6 +30,9 @@ public final class Observations {
      * node}. The transaction being made counts.
      */
     boolean isPositionedByAuthor(NodeId node);
+
+    /** Returns how much the view has of what its base holds at and below the live {@code node}. */
+    Coverage getCoverage(NodeId node);
   }
 
   /** Returns {@code operation} as made on {@code view}: not replayed, with its observed fields. */
@@ -61,12 +65,14 @@ public final class Observations {
                     : ByteString.EMPTY);
       }
       case DELETE -> {
+        NodeId top = NodeId.of(operation.getDelete().getNode());
         DiscardedFacts facts = DiscardedFacts.of(view, operation);
         result
             .getDeleteBuilder()
             .setObservedHash(facts.computeHash())
             .clearObservedNodes()
-            .addAllObservedNodes(listObservedNodes(facts, view, false));
+            .addAllObservedNodes(listObservedNodes(facts, view, false))
+            .setCoverage(view.isLive(top) ? view.getCoverage(top) : Coverage.COVERAGE_UNSPECIFIED);
       }
       case MERGE -> {
         DiscardedFacts facts = DiscardedFacts.of(view, operation);
@@ -111,7 +117,14 @@ public final class Observations {
     Value value = view.findValue(NodeId.of(set.getNode()), set.getField());
     if (value == null) {
       set.clearObservation();
-    } else if (value.getTextBytes().size() > MAX_OBSERVED_TEXT_BYTES) {
+    } else {
+      recordObservedValue(set, value);
+    }
+  }
+
+  /** Records {@code value}, or the hash of a long text, as what the author of {@code set} saw. */
+  public static void recordObservedValue(SetField.Builder set, Value value) {
+    if (value.getTextBytes().size() > MAX_OBSERVED_TEXT_BYTES) {
       set.setObservedHash(ObservedHash.ofValue(value));
     } else {
       set.setObserved(value);

@@ -61,7 +61,7 @@ class DeviceProcessTest {
           {'command':'subscribe','paths':['west']}                 | must start with /
           {'command':'subscribe','paths':'/west'}                  | expected an array
           {'command':'read','node':'west'}                         | node ID "west"
-          {'command':'read','node':'/','at':'yesterday'}           | timestamp "yesterday"
+          {'command':'read','node':'/','at':'yesterday'}           | "at" is "yesterday"; expected a timestamp
           {'command':'readPage','pageToken':'*'}                   | "pageToken"
           {'command':'transact','operations':[]}                   | no operations
           {'command':'dismiss','transaction':'7'}                  | transaction ID "7"

@@ -1,6 +1,8 @@
 package io.nomadtree.integration.faults;
 
 import static io.nomadtree.integration.faults.Conditions.waitUntil;
+import static java.nio.file.StandardOpenOption.APPEND;
+import static java.nio.file.StandardOpenOption.CREATE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -49,6 +51,24 @@ final class FullDiskTest extends FaultTestBase {
     cluster.startMissingNodes();
     awaitPreferredLeaders();
     load.awaitProgress();
+
+    // Only beside a majority does a restarted node receive entries to write.
+    int nodeId = fullNodeIds.getFirst();
+    cluster.killNode(nodeId);
+    Files.delete(cluster.getLogFile(nodeId));
+    restartOnFullDisk(nodeId);
+    waitUntil(
+        "the restarted node stops",
+        () -> {
+          fillFileSystem(getFillerFile(nodeId));
+          return !cluster.isRunning(nodeId);
+        });
+    assertThat(cluster.getLogFile(nodeId)).content().contains("No space left on device");
+    assertThat(cluster.getDataDirectory(nodeId).resolve("quarantine")).doesNotExist();
+    Files.delete(getFillerFile(nodeId));
+    cluster.startNode(nodeId);
+    awaitPreferredLeaders();
+    load.awaitProgress();
   }
 
   /** Does what a service manager does. The node must not mistake the error for corruption. */
@@ -82,7 +102,7 @@ final class FullDiskTest extends FaultTestBase {
   }
 
   private static void fillFileSystem(Path file) {
-    assertThatThrownBy(() -> Files.write(file, new byte[32 << 20]))
+    assertThatThrownBy(() -> Files.write(file, new byte[32 << 20], CREATE, APPEND))
         .hasMessageContaining("No space left on device");
   }
 

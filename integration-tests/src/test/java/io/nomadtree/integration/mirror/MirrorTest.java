@@ -28,6 +28,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -51,6 +52,11 @@ class MirrorTest {
       "'every':{'path':'/{top}/**',%1$s},'third':{'path':'/{top}/*/*',%1$s},'named':{'path':'/{top}/b/*',%1$s}"
           .formatted(COLUMNS);
 
+  /** The nodes of the first level, and most of the third, have only links. */
+  private static final String LEVELS_WITH_GAPS =
+      "'second':{'path':'/{top}/*',%1$s},'named':{'path':'/{top}/b/*',%1$s},'fourth':{'path':'/{top}/*/*/*',%1$s}"
+          .formatted(COLUMNS);
+
   @TempDir private static Path databaseDirectory;
   private static PostgresServer postgres;
 
@@ -72,7 +78,7 @@ class MirrorTest {
 
   @BeforeEach
   void startCluster() throws Exception {
-    postgres.queryRows("DROP SCHEMA IF EXISTS nomadtree, part CASCADE");
+    postgres.queryRows("DROP SCHEMA IF EXISTS nomadtree, part, gaps CASCADE");
     startCluster("cluster", ClusterOrigin.EMPTY);
     office = openDevice();
   }
@@ -89,11 +95,13 @@ class MirrorTest {
   @Test
   void equalsTheTreeAfterRandomTransactions() throws Exception {
     Path wholeTree = writeMapping(WHOLE_TREE);
+    Path levelsWithGaps = writeMapping(LEVELS_WITH_GAPS);
     Path subtree = writeMapping("'below':{'path':'/a/b/{top}/**',%s}".formatted(COLUMNS));
     Principal reader = new Principal("reader", false, List.of("/a/b"), List.of(), List.of());
     Path tokenFile = directory.resolve("reader.token");
     Files.writeString(tokenFile, cluster.getTokenIssuer().issueToken(reader, Duration.ofHours(1)));
     int rowCount = 0;
+    int fourthLevelCount = 0;
     try (Device rep = openDevice()) {
       for (int seed = 0; seed < SEED_COUNT; seed++) {
         RandomTransactions transactions = new RandomTransactions(new Random(seed));
@@ -103,8 +111,10 @@ class MirrorTest {
           runTransactions(transactions, rep);
           runMirror(wholeTree).assertSuccess();
           runMirror(subtree, "--schema", "part", "--token-file", tokenFile).assertSuccess();
+          runMirror(levelsWithGaps, "--schema", "gaps").assertSuccess();
 
           rowCount += assertTablesEqualTree();
+          fourthLevelCount += assertLevelsWithGapsEqualTree();
           assertThat(readRows("part.below"))
               .as("seed %d", seed)
               .containsExactlyInAnyOrderElementsOf(
@@ -117,6 +127,7 @@ class MirrorTest {
       }
     }
     assertThat(rowCount).isGreaterThan(10 * SEED_COUNT);
+    assertThat(fourthLevelCount).isGreaterThan(SEED_COUNT);
   }
 
   @Test
@@ -515,8 +526,31 @@ class MirrorTest {
     assertThat(readRows("nomadtree.named"))
         .containsExactlyInAnyOrderElementsOf(
             tree.listRows(1, names -> names.size() == 3 && names.get(1).equals("b")));
-    assertThat(postgres.queryRows("SELECT count(*) - 1 FROM nomadtree.nomadtree_links"))
-        .containsExactly(String.valueOf(allRows.size()));
+    assertThat(postgres.queryRows("SELECT id FROM nomadtree.nomadtree_links"))
+        .containsExactly(NodeId.ROOT.toString());
     return allRows.size();
+  }
+
+  /** Returns the number of rows of the fourth level. */
+  private int assertLevelsWithGapsEqualTree() throws SQLException {
+    ExpectedRows tree = readTree();
+    Predicate<List<String>> isNamed = names -> names.size() == 3 && names.get(1).equals("b");
+    List<String> fourthLevel = tree.listRows(1, names -> names.size() == 4);
+    assertThat(readRows("gaps.second"))
+        .containsExactlyInAnyOrderElementsOf(tree.listRows(1, names -> names.size() == 2));
+    assertThat(readRows("gaps.named"))
+        .containsExactlyInAnyOrderElementsOf(tree.listRows(1, isNamed));
+    assertThat(readRows("gaps.fourth")).containsExactlyInAnyOrderElementsOf(fourthLevel);
+    assertThat(
+            postgres.queryRows(
+                "SELECT id, parent_id FROM gaps.nomadtree_links WHERE parent_id IS NOT NULL"))
+        .containsExactlyInAnyOrderElementsOf(
+            tree
+                .listRows(
+                    1, names -> names.size() == 1 || (names.size() == 3 && !isNamed.test(names)))
+                .stream()
+                .map(row -> row.substring(0, row.indexOf('|', row.indexOf('|') + 1)))
+                .toList());
+    return fourthLevel.size();
   }
 }

@@ -177,6 +177,20 @@ class ErasureApiTest extends OfficeTestBase {
   }
 
   @Test
+  void refusesAFieldNameThatDiffersOnlyInCaseOrSpaces() {
+    admin.commit("{'op':'set','node':'~/west/acme','field':'fax','value':'555-0100'}");
+    String request = "{'node':'%s','fields':[%s],'reason':'T-1'}";
+
+    for (String field : List.of("'Fax'", "' fax'")) {
+      assertFails(() -> admin.post(CREATE, request, "~/west/acme", field), "but has \"fax\"");
+    }
+    assertFails(() -> admin.post(CREATE, request, "ab".repeat(20), "'fax'"), "has never existed");
+    assertThat(admin.get("/v1/tree?node=~/west/acme").at("/node/fields").has("fax")).isTrue();
+    admin.post(CREATE, request, "~/west/acme", "'Fax','fax'");
+    assertThat(admin.get("/v1/tree?node=~/west/acme").at("/node/fields").has("fax")).isFalse();
+  }
+
+  @Test
   void refusesBadRequests() {
     String acme = admin.getId("~/west/acme");
     admin.commit("{'op':'rename','node':'~/west/acme','name':'other'}");

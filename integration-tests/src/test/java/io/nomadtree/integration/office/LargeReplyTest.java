@@ -36,7 +36,8 @@ class LargeReplyTest {
             directory,
             LocalClusterOptions.createDefault()
                 .withNodeCount(1)
-                .withJvmOptions(List.of("-Xms384m", "-Xmx384m", "-Xmn96m")));
+                .withJvmOptions(
+                    List.of("-Xms384m", "-Xmx384m", "-Xmn96m", "-XX:ActiveProcessorCount=8")));
     admin = new ApiCaller(cluster.getUrl(1), cluster.getAdministratorToken(), "/top");
     List<String> operations = new ArrayList<>();
     operations.add("{'op':'insert','parent':'/','name':'top','as':'level0'}");
@@ -86,6 +87,26 @@ class LargeReplyTest {
         .isEqualTo(expected.subList(0, 3));
     assertThat(admin.summarize(second.get("events"), "/timestamp"))
         .isEqualTo(expected.subList(3, 5));
+  }
+
+  @Test
+  void feedPageOfSeveralSlicesEndsWithTheFirstFullOne() {
+    String start = admin.commit(formatAdd());
+    String setText =
+        "{'op':'set','node':'/top','field':'text','value':'%s'}".formatted("x".repeat(60_000));
+    List<String> expected = new ArrayList<>();
+    for (int index = 0; index < 60; index++) {
+      // The paths of one commit in the second of four slices have 12 MB.
+      expected.add(index == 20 ? commitCopies(formatAdd(), 400) : admin.commit(setText));
+    }
+
+    JsonNode first = admin.get("/v1/feed?from=%s", start);
+    JsonNode second = admin.get("/v1/feed?cursor=%s", first.get("cursor").asText());
+
+    assertThat(admin.summarize(first.get("events"), "/timestamp"))
+        .isEqualTo(expected.subList(0, 21));
+    assertThat(admin.summarize(second.get("events"), "/timestamp"))
+        .isEqualTo(expected.subList(21, 60));
   }
 
   @Test

@@ -210,7 +210,7 @@ class OnlineTransactionTest extends OfficeTestBase {
           {'idempotencyKey':'k','operations':[],'lable':1}          | unknown key 'lable'
           {'idempotencyKey':'k','operations':[7]}                   | operation 0
           {'idempotencyKey':'k','operations':[{'op':'delete','node':'//'}]} | operation 0: path
-          {'idempotencyKey':'k','operations':[],'base':'yesterday'} | yesterday
+          {'idempotencyKey':'k','operations':[],'base':'yesterday'} | 'yesterday'; expected a timestamp, or an instant
           {'idempotencyKey':'k','operations':[],'base':'2999-01-01T00:00:00Z'} | FUTURE_TIMESTAMP
           {'idempotencyKey':'k','operations':[{'op':'add','node':'~/west','field':'a','delta':1e999999}]} | LIMIT_EXCEEDED
           {'idempotencyKey':                                        | not valid JSON

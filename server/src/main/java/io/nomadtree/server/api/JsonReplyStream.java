@@ -12,7 +12,7 @@ import java.util.concurrent.CompletableFuture;
  * Serializes a JSON reply in parts, and blocks while the client does not read, so the text of a
  * reply is never in memory as a whole. For one virtual thread.
  */
-final class JsonReplyStream extends OutputStream {
+final class JsonReplyStream extends OutputStream implements Json.SharingOutput {
   private static final int PART_BYTES = 256 << 10;
 
   private final ReplyWriter writer;
@@ -48,9 +48,22 @@ final class JsonReplyStream extends OutputStream {
   public void write(byte[] bytes, int offset, int length) {
     part.write(bytes, offset, length);
     if (part.size() >= PART_BYTES) {
-      isStarted = true;
-      writer.writePart(part.toByteString()).join();
-      part.reset();
+      sendPart(ByteString.EMPTY);
     }
+  }
+
+  @Override
+  public void writeShared(ByteString text) throws IOException {
+    if (part.size() + text.size() >= PART_BYTES) {
+      sendPart(text);
+    } else {
+      text.writeTo(part);
+    }
+  }
+
+  private void sendPart(ByteString suffix) {
+    isStarted = true;
+    writer.writePart(part.toByteString().concat(suffix)).join();
+    part.reset();
   }
 }

@@ -3,7 +3,7 @@ package io.nomadtree.server.archive;
 import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.protocol.ArchiveStatus;
 import io.nomadtree.protocol.ErrorCode;
-import io.nomadtree.server.commit.Coordinator;
+import io.nomadtree.server.commit.VerdictFence;
 import io.nomadtree.server.objectstore.ObjectStore;
 import io.nomadtree.server.proto.ArchiveFence;
 import io.nomadtree.server.proto.ArchiveManifest;
@@ -19,7 +19,6 @@ import io.nomadtree.server.rpc.ShardRouter;
 import io.nomadtree.server.runtime.MemoryBudget;
 import io.nomadtree.server.shard.ArchiveQueue;
 import io.nomadtree.server.shard.Leadership;
-import io.nomadtree.server.shard.ReadGate;
 import io.nomadtree.server.storage.RangeCursor;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -41,8 +40,7 @@ public final class ShardArchiver {
   private static final long RESTORE_POLL_MILLIS = 50;
 
   private final Leadership leadership;
-  private final ReadGate gate;
-  private final Coordinator coordinator;
+  private final VerdictFence verdicts;
   private final ArchiveSettings settings;
   private final BooleanSupplier awaitsRestore;
   private final ArchiveQueue queue;
@@ -62,15 +60,13 @@ public final class ShardArchiver {
   /** Create it before the term's first decision is appended, so that the queue has that too. */
   public ShardArchiver(
       Leadership leadership,
-      ReadGate gate,
-      Coordinator coordinator,
+      VerdictFence verdicts,
       ShardRouter router,
       ArchiveSettings settings,
       MemoryBudget uploadMemory,
       BooleanSupplier awaitsRestore) {
     this.leadership = leadership;
-    this.gate = gate;
-    this.coordinator = coordinator;
+    this.verdicts = verdicts;
     this.settings = settings;
     this.awaitsRestore = awaitsRestore;
     queue = leadership.getState().getArchiveQueue();
@@ -280,19 +276,14 @@ public final class ShardArchiver {
         : recordOutcome(uploader.uploadUntil(endPosition));
   }
 
-  /**
-   * As for the feed: the read gate makes this leader and all later ones issue only higher
-   * timestamps, and the entries that can have lower ones are then awaited. No commit is blocked.
-   */
+  /** Awaits the verdicts and the settings that can be at or below the fence, and uploads them. */
   private CompletableFuture<ArchiveResponse> fence(SegmentUploader segments, ArchiveFence fence) {
     if (fence.getNextPosition() > queue.getState().getNextPosition()) {
       return recordOutcome(segments.reportStaleCopy());
     }
     segments.expectHeader(fence.getClusterId(), fence.getArchiveId());
     return CompletableFuture.allOf(
-            gate.admit(fence.getTimestamp()),
-            coordinator.awaitRunningAttempts(),
-            leadership.getLastTimestampedAppend())
+            verdicts.closeThrough(fence.getTimestamp()), leadership.getLastTimestampedAppend())
         .thenComposeAsync(
             _ -> recordOutcome(segments.uploadUntil(queue.getState().getNextPosition())),
             leadership)

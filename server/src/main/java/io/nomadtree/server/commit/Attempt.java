@@ -23,6 +23,7 @@ import io.nomadtree.server.shard.Lock;
 import io.nomadtree.server.shard.LockKey;
 import io.nomadtree.server.shard.Participant;
 import io.nomadtree.server.shard.ShardState;
+import io.nomadtree.server.tree.NodeHistory;
 import io.nomadtree.server.validation.ChainMemory;
 import io.nomadtree.server.validation.PredecessorLoader;
 import java.util.ArrayList;
@@ -34,6 +35,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -129,7 +131,7 @@ final class Attempt {
   private final ReadSet facts;
   private final ReadRequests plan;
   private final AncestorLoader ancestorLoader;
-  private final Map<Integer, Integer> roundsByShard = new TreeMap<>();
+  private final Map<Integer, Integer> roundsByShard = new ConcurrentSkipListMap<>();
   private final Map<Integer, Long> tokensByShard = new TreeMap<>();
   private final Map<Integer, Integer> witnessNodeIdsByShard = new TreeMap<>();
   private final boolean isDistant;
@@ -137,6 +139,9 @@ final class Attempt {
 
   /** The parts of the round in progress. */
   private Map<Integer, ShardRound> shardRounds = Map.of();
+
+  /** The first of the timestamps that it can still commit at, or LATEST. For the scheduler. */
+  private long firstTimestamp = NodeHistory.LATEST;
 
   private long optionalFactBytes;
   private long chainHeapBytes;
@@ -194,6 +199,25 @@ final class Attempt {
 
   CompletableFuture<Proposal> getResult() {
     return result;
+  }
+
+  /**
+   * Returns a timestamp at or above which the attempt commits. It exceeds {@code readTimestamp}
+   * unless the attempt has its timestamps. Call it on the scheduler.
+   */
+  long pushAbove(long readTimestamp) {
+    leadership.observe(readTimestamp);
+    return firstTimestamp == NodeHistory.LATEST ? leadership.issueTimestamp() : firstTimestamp;
+  }
+
+  private void setFirstTimestamp(long timestamp) {
+    firstTimestamp = timestamp;
+    homeParticipant.setLocalTimestamp(key, timestamp);
+  }
+
+  /** The next round draws new timestamps, so no read has to wait for it. */
+  private void discardTimestamps() {
+    leadership.execute(() -> setFirstTimestamp(NodeHistory.LATEST));
   }
 
   ReadSet getFacts() {
@@ -267,9 +291,15 @@ final class Attempt {
     CompletableFuture<Map<NodeId, Optional<AncestorCache.Entry>>> recentAncestors =
         ancestorLoader.loadRecent(needs.recentAncestors);
     CompletableFuture<List<Answer>> allAnswers = Futures.collect(answers);
+    // A decision that finds no majority would block the participants' reads until one returns.
+    CompletableFuture<Void> majority =
+        roundsByShard.size() > 1
+            ? leadership.confirmRecentMajority()
+            : CompletableFuture.completedFuture(null);
     Futures.onComplete(
         round.finishWith(
             allAnswers
+                .thenCombine(majority, (received, _) -> received)
                 .thenCombine(ancestors, (received, _) -> received)
                 .thenCombine(recentAncestors, (received, _) -> received)
                 .thenCombine(upload.context().sources().loadMissing(), (received, _) -> received)),
@@ -363,6 +393,9 @@ final class Attempt {
             mode == AttemptPlan.Mode.REHEARSAL
                 ? leadership.issueTimestamp()
                 : leadership.issueVerdictTimestamp(key));
+    if (timestamps.length > 0 && mode != AttemptPlan.Mode.REHEARSAL) {
+      setFirstTimestamp(timestamps[0]);
+    }
     return timestamps;
   }
 
@@ -417,6 +450,7 @@ final class Attempt {
       if (mode == AttemptPlan.Mode.BUDGETED) {
         budget.chargeRound(timestamps.length);
       }
+      discardTimestamps();
       var _ = createRound(needs, /* needsParents= */ false, /* isOrdered= */ false).get();
       return;
     }
@@ -472,6 +506,7 @@ final class Attempt {
     if (upload.context().hasRevokedLeases().compareAndSet(false, true)) {
       throw conflict;
     }
+    discardTimestamps();
     Futures.onComplete(
         conflict.awaitEnd(leadership),
         leadership.getExecutor(),

@@ -8,6 +8,7 @@ import io.nomadtree.server.proto.Finish;
 import io.nomadtree.server.proto.PrepareResponse;
 import io.nomadtree.server.proto.RemoteFinish;
 import io.nomadtree.server.proto.ShardRequest;
+import io.nomadtree.server.proto.ShardResponse;
 import io.nomadtree.server.proto.UploadRequest;
 import io.nomadtree.server.proto.UploadResponse;
 import io.nomadtree.server.rpc.Futures;
@@ -22,6 +23,7 @@ import io.nomadtree.server.shard.ShardKeys;
 import io.nomadtree.server.storage.Messages;
 import io.nomadtree.server.validation.Failure;
 import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -62,10 +64,13 @@ public final class Coordinator {
   private final EvaluationMemory memory;
   private final DecisionFinisher finisher;
   private final AttemptBatcher batcher;
-  private final Set<AttemptKey> runningAttempts = ConcurrentHashMap.newKeySet();
+  private final Map<AttemptKey, Attempt> runningAttempts = new ConcurrentHashMap<>();
 
   /** The running attempts that never commit. */
   private final Set<AttemptKey> rehearsals = ConcurrentHashMap.newKeySet();
+
+  /** The running attempts whose decision has been appended. */
+  private final Set<AttemptKey> loggingAttempts = new HashSet<>();
 
   private final Map<Long, Deque<Runnable>> queuesByHomeKey = new HashMap<>();
   private final Map<Long, MemoryBudget.Reservation> reservationsByHomeKey =
@@ -140,9 +145,16 @@ public final class Coordinator {
     return result;
   }
 
-  /** Call it at the end of the term, whose uploads need not complete. */
+  /**
+   * Call it at the end of the term, whose uploads need not complete. It aborts the attempts without
+   * a decision, because the shard can lack a leader to ask for long.
+   */
   public void close() {
     isClosed = true;
+    runningAttempts.entrySet().stream()
+        .filter(entry -> !loggingAttempts.contains(entry.getKey()))
+        .sorted(Comparator.comparingLong(entry -> entry.getKey().getSequence()))
+        .forEach(entry -> sendAborts(entry.getKey(), entry.getValue()));
     reservationsByHomeKey.values().forEach(MemoryBudget.Reservation::close);
   }
 
@@ -180,9 +192,9 @@ public final class Coordinator {
    * Completes once each attempt that can have drawn timestamps by now has been aborted, or has its
    * decision in the store.
    */
-  public CompletableFuture<Void> awaitRunningAttempts() {
+  CompletableFuture<Void> awaitRunningAttempts() {
     CompletableFuture<Void> ended = new CompletableFuture<>();
-    Set<AttemptKey> attempts = new HashSet<>(runningAttempts);
+    Set<AttemptKey> attempts = new HashSet<>(runningAttempts.keySet());
     attempts.removeAll(rehearsals);
     awaitAttempts(attempts, 0, ended);
     return ended;
@@ -191,7 +203,7 @@ public final class Coordinator {
   /** Polls, so that the commit path has no waiters to look for. */
   private void awaitAttempts(
       Set<AttemptKey> attempts, long waitedMillis, CompletableFuture<Void> ended) {
-    attempts.retainAll(runningAttempts);
+    attempts.retainAll(runningAttempts.keySet());
     if (attempts.isEmpty()) {
       ended.complete(null);
     } else if (waitedMillis >= WAIT_TIMEOUT_MILLIS) {
@@ -210,13 +222,22 @@ public final class Coordinator {
     return queuesByHomeKey.isEmpty() && finisher.isIdle();
   }
 
-  /** Completes with whether {@code attempt} can never commit. */
-  public CompletableFuture<Boolean> isAborted(AttemptKey attempt) {
-    // Only a deposed leader is asked about a later term, and its confirmation fails.
-    return attempt.getTerm() > leadership.getTerm()
-        ? leadership.confirm().thenApply(_ -> true)
-        : CompletableFuture.completedFuture(
-            !runningAttempts.contains(attempt) && !finisher.isFinishing(attempt));
+  /**
+   * Answers a participant with {@link Attempt#pushAbove} while the attempt of {@code key} runs, and
+   * otherwise with whether it can never commit.
+   */
+  public CompletableFuture<ShardResponse> resolveAttempt(AttemptKey key, long readTimestamp) {
+    ShardResponse.Builder response = ShardResponse.newBuilder();
+    if (key.getTerm() > leadership.getTerm()) {
+      // Only a deposed leader is asked about a later term, and its confirmation fails.
+      return leadership.confirm().thenApply(_ -> response.setIsAborted(true).build());
+    }
+    Attempt attempt = runningAttempts.get(key);
+    return CompletableFuture.completedFuture(
+        (attempt != null
+                ? response.setTimestamp(attempt.pushAbove(readTimestamp))
+                : response.setIsAborted(!finisher.isFinishing(key)))
+            .build());
   }
 
   /** Runs {@code task} after the queued uploads of {@code homeKey}, and before the later ones. */
@@ -318,7 +339,7 @@ public final class Coordinator {
     if (plan.mode() == AttemptPlan.Mode.REHEARSAL) {
       rehearsals.add(key);
     }
-    runningAttempts.add(key);
+    runningAttempts.put(key, attempt);
     leadership.execute(() -> batcher.add(key, isRetry, firstRound));
     Futures.onComplete(
         attempt.getResult(),
@@ -418,6 +439,7 @@ public final class Coordinator {
       Upload upload, Attempt.Proposal proposal, CompletableFuture<UploadResponse> result) {
     Decision decision = proposal.entry().getDecision();
     String subject = upload.context().request().getSubject();
+    loggingAttempts.add(decision.getAttempt());
     CompletableFuture<Void> logged =
         StageEvent.start("decide", subject)
             .finishWith(
@@ -432,6 +454,7 @@ public final class Coordinator {
           CompletableFuture<Void> applied =
               StageEvent.start("finish", subject).finishWith(finisher.finish(decision, earlyCalls));
           runningAttempts.remove(decision.getAttempt());
+          loggingAttempts.remove(decision.getAttempt());
           participant.releaseLocal(decision.getAttempt());
           UploadResponse response = createResponse(upload, proposal);
           listeners.notifyListener(upload.context().request(), response);
@@ -468,6 +491,10 @@ public final class Coordinator {
     rehearsals.remove(key);
     participant.releaseLocal(key);
     batcher.remove(key);
+    sendAborts(key, attempt);
+  }
+
+  private void sendAborts(AttemptKey key, Attempt attempt) {
     for (int shardId : attempt.getLockedShardIds()) {
       if (shardId != key.getShardId()) {
         var _ =

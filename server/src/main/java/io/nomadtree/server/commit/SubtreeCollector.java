@@ -29,6 +29,7 @@ final class SubtreeCollector {
   private final Map<NodeId, Set<String>> fieldsByMember = new LinkedHashMap<>();
   private final List<NodeId> partitionTops = new ArrayList<>();
   private final Set<TreeFacts.Reference> references = new LinkedHashSet<>();
+  private boolean hasChanges;
 
   SubtreeCollector(WorkingTree tree, OverlayIndex overlay, long since) {
     this.tree = tree;
@@ -46,7 +47,8 @@ final class SubtreeCollector {
       level = nextLevel;
     }
     references.removeIf(reference -> !fieldsByMember.containsKey(reference.target()));
-    return new TreeFacts.Subtree(fieldsByMember, partitionTops, List.copyOf(references));
+    return new TreeFacts.Subtree(
+        fieldsByMember, partitionTops, List.copyOf(references), hasChanges);
   }
 
   private void addStoredSubtree(NodeId top) {
@@ -59,6 +61,7 @@ final class SubtreeCollector {
               + " has too many facts to compare with the author's view;"
               + " sync and make the operation again, or delete the subtree in parts");
     }
+    hasChanges |= stored.getHasRemovedChild();
     List<NodeId> linkedChildren = stored.getLinkedChildrenList().stream().map(NodeId::of).toList();
     tree.requireHistories(linkedChildren);
     for (NodeId child : linkedChildren) {
@@ -85,9 +88,11 @@ final class SubtreeCollector {
       Set<String> fields = new LinkedHashSet<>(storedFieldsByNode.getOrDefault(node, List.of()));
       fields.addAll(tree.listOverlayFieldNames(node));
       fieldsByMember.put(node, fields);
+      hasChanges |= !fields.isEmpty() || tree.getHeader(node).writer().timestamp() > since;
       references.addAll(overlay.listReferences(node));
       for (NodeId child : overlay.listChildren(node)) {
         if (!tree.isLiveChild(child, node)) {
+          hasChanges = true;
           continue;
         }
         boolean startsPartition = child.placementKey() != node.placementKey();

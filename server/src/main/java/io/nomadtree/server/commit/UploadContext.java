@@ -185,7 +185,8 @@ record UploadContext(
       updated.setSyncedAt(currentTimestamp);
     }
     if (request.hasErasures()) {
-      updated.setErasureRevision(request.getErasures().getRevision());
+      updated.setErasureRevision(
+          request.getErasures().getHasUnerasableCopy() ? 0 : request.getErasures().getRevision());
     }
     // Only the last upload of a sync needs a pin.
     if (request.getNeedsPin() && epochs.isRestored()) {

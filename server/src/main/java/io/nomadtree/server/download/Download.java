@@ -25,23 +25,16 @@ import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The download of one sync, on the node that accepted it. It picks the watermark, sends tasks to
- * the shards in scope in rounds, and forwards their chunks without decoding them. The pending tasks
- * go to the device as a resume token, so any node can continue. Its steps run one after another.
- *
- * <p>The watermark has to cover the acknowledged commits in scope. After an upload it is the last
- * verdict's timestamp, which covers the shards of that commit. Any other shard confirms its
- * leadership during its scan, and objects if a scanned partition has a later commit. The download
- * then starts again with a higher watermark. That is impossible once a page has been sent, so a
- * download without such a recent timestamp, or with several pages, first probes the shards that it
- * expects to read.
+ * The download of one sync, on the node that accepted it. It sends tasks to the shards in scope in
+ * rounds, and forwards their chunks without decoding them. The pending tasks go to the device as a
+ * resume token, so any node can continue. Until the first page has been sent, it can start again,
+ * as the {@link WatermarkSelector} needs. Its steps run one after another.
  */
 public final class Download {
   /**
@@ -64,6 +57,7 @@ public final class Download {
   private final ReadServices services;
   private final DownloadRequest request;
   private final ShardClocks clocks;
+  private final WatermarkSelector selector;
   private final PathResolution paths;
   private final DownloadTokens tokens;
 
@@ -76,11 +70,9 @@ public final class Download {
   private volatile @Nullable Prefetch prefetch;
   private volatile EarlyConfirmations confirmations = EarlyConfirmations.NONE;
   private @Nullable CompletableFuture<ScanRound> prefetchedRound;
-  private @Nullable CompletableFuture<?> probes;
   private @Nullable CursorState cursor;
   private Epochs epochs = Epochs.INITIAL;
   private long from;
-  private long watermark;
   private long pin;
   private long unsentByteCount;
   private int pageBytes;
@@ -119,12 +111,7 @@ public final class Download {
     ResumeState resumed = request.resumed;
     initialTasks = resumed == null && usesAnchors ? planDelta() : List.of();
     tasks = new ArrayDeque<>(initialTasks.size());
-    if (cursor != null) {
-      services.clock().observeCursor(cursor);
-    }
-    if (resumed != null) {
-      services.clock().observeCursor(resumed.getTarget());
-    }
+    selector = new WatermarkSelector(services, request, clocks);
   }
 
   /** Returns null if {@code signed} is empty. Throws if this cluster did not issue it. */
@@ -174,7 +161,7 @@ public final class Download {
   public void prefetch(Start start) {
     CursorState known = request.cursor;
     if (known != null && known.getEpoch() == start.epochs.getCurrent()) {
-      long to = Math.max(start.minimumWatermark, known.getWatermark());
+      long to = selector.computeFirstWatermark(start);
       prefetch =
           new Prefetch(
               start,
@@ -207,22 +194,19 @@ public final class Download {
   }
 
   private CompletableFuture<Void> begin(Start start) {
+    selector.selectFirstWatermark(start);
     ResumeState resumed = request.resumed;
     if (resumed != null) {
       epochs.checkCursor(resumed.getTarget());
       from = resumed.getFrom();
-      watermark = resumed.getTarget().getWatermark();
       tasks.addAll(tokens.decodeTasks(resumed));
       resumed.getTarget().getShardIdsList().forEach(readShardIds::set);
       return CompletableFuture.completedFuture(null);
     }
-    // A new store starts at the present, also on the shards that it does not read.
-    watermark =
-        Math.max(
-            start.minimumWatermark,
-            cursor == null ? Math.max(1, services.clock().getKnownPast()) : cursor.getWatermark());
-    start.coveredShardIds.forEach(id -> clocks.addTimestamp(id, start.minimumWatermark));
-    if (cursor == null || probes != null || !canPrefetch() || start.coveredShardIds.isEmpty()) {
+    if (cursor == null
+        || selector.findProbes() != null
+        || !canPrefetch()
+        || start.coveredShardIds.isEmpty()) {
       return probeExpectedShards().thenRunAsync(this::restart, services.executor());
     }
     canRestart = true;
@@ -238,22 +222,13 @@ public final class Download {
   }
 
   private CompletableFuture<?> probeExpectedShards() {
-    if (probes == null) {
-      probes =
-          cursor != null && usesAnchors
-              ? clocks.probe(listKnownShardIds(cursor))
-              : ShardDiscovery.findShardIds(services, request.subject, request.buildScope())
-                  .thenCompose(clocks::probe);
+    CompletableFuture<?> probes = selector.findProbes();
+    if (probes != null) {
+      return probes;
     }
-    return probes;
-  }
-
-  private Set<Integer> listKnownShardIds(CursorState known) {
-    ShardMap shardMap = services.router().getShardMap();
-    Set<Integer> shardIds = new TreeSet<>(known.getShardIdsList());
-    shardIds.removeIf(id -> !shardMap.containsShard(id));
-    initialTasks.forEach(task -> shardIds.add(shardMap.getShardId(task.node().placementKey())));
-    return shardIds;
+    return cursor != null && usesAnchors
+        ? selector.probeKnownShards(cursor, initialTasks)
+        : selector.discoverShards();
   }
 
   private List<ScanTask> planDelta() {
@@ -263,7 +238,7 @@ public final class Download {
   /** Drops all results, and starts again with what has been learned about shards and paths. */
   private void restart() {
     canRestart = true;
-    watermark = Math.max(watermark, clocks.getHighestTimestamp());
+    selector.raiseWatermark();
     tasks.clear();
     readShardIds.clear();
     hasScanned = false;
@@ -291,23 +266,25 @@ public final class Download {
   private CompletableFuture<Boolean> runStep(
       SyncEnd.Builder end, Function<SyncFrame, CompletableFuture<Void>> sink) {
     if (tasks.isEmpty()) {
-      return logWatermark().thenCompose(_ -> sendEnd(end, sink)).thenApply(_ -> false);
+      return (hasScanned ? CompletableFuture.completedFuture(null) : selector.logWatermark(cursor))
+          .thenCompose(_ -> sendEnd(end, sink))
+          .thenApply(_ -> false);
     }
     // On a weak link, the resume tokens of empty pages would keep a download from ever ending.
     if (unsentByteCount >= (unsentFrames.isEmpty() ? DownloadRequest.MAX_PAGE_BYTES : pageBytes)) {
       // The anchors yield all their tasks at once, whereas a walk yields a page of them at a time.
       if (canRestart && usesAnchors && request.hasCompactTokens) {
         usesAnchors = false;
-        probes = null;
-        return probeExpectedShards()
+        return selector
+            .discoverShards()
             .thenRunAsync(this::restart, services.executor())
             .thenApply(_ -> true);
       }
       // Before the first page, everything that could cause a restart has to be known.
-      if (canRestart && probes == null) {
+      if (canRestart && selector.findProbes() == null) {
         return probeExpectedShards().thenApplyAsync(_ -> true, services.executor());
       }
-      if (canRestart && clocks.getHighestTimestamp() > watermark) {
+      if (canRestart && selector.isBelowAnyShard()) {
         restart();
       } else if (!canRestart || !moveChecksToFront()) {
         return sendPage(sink)
@@ -352,10 +329,7 @@ public final class Download {
     ScanRound round = new ScanRound(shardMap, tasks, pageBytes);
     round.getTasksByShard().keySet().forEach(clocks::checkAvailable);
     return round.send(
-        services,
-        createScan(from, watermark),
-        shardId -> request.resumed == null && !clocks.isCovered(shardId, watermark),
-        confirmations);
+        services, createScan(from, selector.getWatermark()), selector::needsClock, confirmations);
   }
 
   private ScanRequest createScan(long scanFrom, long to) {
@@ -405,11 +379,7 @@ public final class Download {
   }
 
   private void inspectResponse(int shardId, ScanResponse response) {
-    if (response.hasClock()) {
-      clocks.addTimestamp(shardId, response.getClock());
-      services.clock().observe(response.getClock());
-      services.clock().setDistant(shardId, response.getIsDistant());
-    }
+    selector.recordResponse(shardId, response);
     paths.markChanged(response.getChangedAnchorsList());
     needsRestart |= response.getHasLaterCommit() || response.getChangedAnchorsCount() > 0;
   }
@@ -461,16 +431,10 @@ public final class Download {
     return flush(SyncFrame.newBuilder().setResumeToken(token), sink);
   }
 
-  /** A scan logs a ceiling above the watermark, but an empty scope has no scan. */
-  private CompletableFuture<?> logWatermark() {
-    return !hasScanned && (cursor == null || watermark > cursor.getWatermark())
-        ? services.clock().logCeiling(watermark, request.homeKey)
-        : CompletableFuture.completedFuture(null);
-  }
-
   private CompletableFuture<Void> sendEnd(
       SyncEnd.Builder end, Function<SyncFrame, CompletableFuture<Void>> sink) {
-    tokens.completeEnd(end.setWatermark(watermark), createCursor(), paths.serialize());
+    tokens.completeEnd(
+        end.setWatermark(selector.getWatermark()), createCursor(), paths.serialize());
     Timeline timeline = services.clock().getTime().getTimeline();
     if (timeline.getVersion() > 0) {
       end.setTimeCorrections(timeline.toMessage());
@@ -479,6 +443,7 @@ public final class Download {
   }
 
   private CursorState.Builder createCursor() {
+    long watermark = selector.getWatermark();
     CursorState.Builder next =
         CursorState.newBuilder()
             .setRegistration(request.registration)

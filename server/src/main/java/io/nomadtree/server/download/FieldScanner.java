@@ -6,6 +6,7 @@ import io.nomadtree.server.proto.ChangePosition;
 import io.nomadtree.server.tree.Cell;
 import io.nomadtree.server.tree.EncodedVersion;
 import io.nomadtree.server.tree.FieldVersion;
+import io.nomadtree.server.tree.Header;
 import io.nomadtree.server.tree.NetChanges;
 import io.nomadtree.server.tree.TreeReader;
 import java.util.List;
@@ -110,11 +111,11 @@ final class FieldScanner {
     NodeId node = change.cell().node();
     if (change.timestamp() <= to) {
       // Without header changes the node is where it was when it changed, which saves its lookup.
-      boolean needsLookup = hasHeaderChanges || node.equals(task.node()) || node.isRoot();
+      Header header = change.header();
       Scope scope =
-          needsLookup
+          header == null || hasHeaderChanges || node.equals(task.node()) || node.isRoot()
               ? kept.getScope(node)
-              : kept.getChildScope(change.header().parent(), change.header().name());
+              : kept.getChildScope(header.parent(), header.name());
       if (scope != null && scope.carriesFields()) {
         output.getChanges().addContent(change.update(), 0, change.update().length);
       }

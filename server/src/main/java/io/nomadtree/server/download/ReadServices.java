@@ -12,13 +12,14 @@ public record ReadServices(
     ShardRouter router,
     ClusterClock clock,
     TokenSigner signer,
+    ScanBatcher scans,
     PageCache pages,
     ValueCache values,
     Executor executor,
     MemoryBudget memory) {
 
   ReadServices withRouter(ShardRouter other) {
-    return new ReadServices(other, clock, signer, pages, values, executor, memory);
+    return new ReadServices(other, clock, signer, scans, pages, values, executor, memory);
   }
 
   /** Runs {@code read} as in {@link MemoryBudget#runRestartable}. */

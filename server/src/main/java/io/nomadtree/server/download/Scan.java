@@ -11,6 +11,7 @@ import io.nomadtree.server.proto.ScanResponse;
 import io.nomadtree.server.shard.ReadGate;
 import io.nomadtree.server.shard.ShardState;
 import io.nomadtree.server.tree.ChangeFilter;
+import io.nomadtree.server.tree.PendingSummaryException;
 import io.nomadtree.server.tree.TreeReader;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -117,8 +118,8 @@ final class Scan {
   /** Commits in the partitions of the pending tasks are in doubt. */
   record Blocked() implements Outcome {}
 
-  /** The caller must run the scan again after {@code permit}, because that is then held. */
-  record Queued(CompletableFuture<Void> permit) implements Outcome {}
+  /** The caller must run the scan again after {@code ready}, because it can then hold a permit. */
+  record Queued(CompletableFuture<Void> ready) implements Outcome {}
 
   /** The next task has to read the tree. */
   record NeedsRead() implements Outcome {}
@@ -177,9 +178,7 @@ final class Scan {
         } else if (isSnapshotRead()) {
           runSnapshotStep(reader, task, admission);
         } else {
-          changes.ensureCapacity(EXPECTED_CHANGE_BYTES);
-          addDownloadResult(task, runner.run(task));
-          erasedNames.checkResult(task, reader, request.getFrom());
+          interruption = runDownloadStep(reader, runner, task);
         }
       }
     }
@@ -188,6 +187,21 @@ final class Scan {
       return interruption;
     }
     return isFull() || deferredTasks.isEmpty() ? new Finished() : new Blocked();
+  }
+
+  /** Returns null unless the task has to run again. */
+  private @Nullable Queued runDownloadStep(TreeReader reader, StepRunner runner, ScanTask task) {
+    changes.ensureCapacity(EXPECTED_CHANGE_BYTES);
+    try {
+      addDownloadResult(task, runner.run(task));
+    } catch (PendingSummaryException e) {
+      // A step loads its summary before it writes any change.
+      tasks.addFirst(task);
+      releasePermit();
+      return new Queued(e.getExtension());
+    }
+    erasedNames.checkResult(task, reader, request.getFrom());
+    return null;
   }
 
   /** Returns whether the scan already holds the permit. */

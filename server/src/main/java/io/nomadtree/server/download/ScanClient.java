@@ -35,9 +35,11 @@ record ScanClient(ReadServices services, ShardMap.Shard shard, ScanRequest reque
   }
 
   private CompletableFuture<ScanResponse> call(ScanRequest scan) {
-    return services
-        .router()
-        .call(shard, ShardRequest.newBuilder().setScan(scan))
+    // A shard of the commit gets the scan in one packet with the finish, and a distant one at once.
+    boolean isBatched = scan.getNeedsClock() && !scan.getSkipsConfirmation();
+    return (isBatched
+            ? services.scans().call(shard, scan)
+            : services.router().call(shard, ShardRequest.newBuilder().setScan(scan)))
         .thenApply(ShardResponse::getScan);
   }
 

@@ -23,7 +23,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.function.Function;
 
 /**
@@ -35,18 +34,21 @@ public final class ScanService {
   private final ReadGate gate;
   private final StepCache cache;
   private final long leadershipId;
-  private final PartitionLimiter limiter;
+  private final ScanPool pool;
   private final ErasedNames erasedNames;
 
   public ScanService(
-      Leadership leadership, ReadGate gate, StepCache cache, ErasedNames erasedNames) {
+      Leadership leadership,
+      ReadGate gate,
+      StepCache cache,
+      ScanPool pool,
+      ErasedNames erasedNames) {
     this.erasedNames = erasedNames;
     this.leadership = leadership;
     this.gate = gate;
     this.cache = cache;
     leadershipId = cache.createLeadershipId();
-    // One thread of the pool always remains for the other partitions.
-    limiter = new PartitionLimiter(leadership.getEnvironment().getBulkThreadCount() - 1);
+    this.pool = pool;
   }
 
   public static NomadtreeException createRevokedError(String subject) {
@@ -67,7 +69,7 @@ public final class ScanService {
             leadership.getState(),
             cache,
             leadershipId,
-            limiter,
+            pool.limiter,
             erasedNames,
             leadership.getRange()::contains);
     if (request.getNeedsClock()) {
@@ -99,17 +101,13 @@ public final class ScanService {
       Scan scan, long timestamp, ReadGate.Admission admission, boolean mayRead) {
     return switch (scan.run(admission, mayRead)) {
       case Scan.NeedsRead _ ->
-          Futures.composeOn(getBulkPool(), () -> runScan(scan, timestamp, admission, true));
+          Futures.composeOn(pool::startScan, () -> runScan(scan, timestamp, admission, true));
       case Scan.Finished _ -> CompletableFuture.completedFuture(scan.finish());
       case Scan.Blocked _ ->
           Futures.composeOn(leadership.getExecutor(), () -> continueScan(scan, timestamp));
-      case Scan.Queued(CompletableFuture<Void> permit) ->
-          permit.thenComposeAsync(_ -> runScan(scan, timestamp, admission, true), getBulkPool());
+      case Scan.Queued(CompletableFuture<Void> ready) ->
+          ready.thenComposeAsync(_ -> runScan(scan, timestamp, admission, true), pool::resumeScan);
     };
-  }
-
-  private Executor getBulkPool() {
-    return leadership.getEnvironment().getBulkPool();
   }
 
   public CompletableFuture<HeadersResponse> readHeaders(HeadersRequest request) {
@@ -139,7 +137,8 @@ public final class ScanService {
   public CompletableFuture<PathResponse> resolvePath(PathRequest request) {
     NodeId start = NodeId.of(request.getNode());
     return gate.admit(request.getTimestamp(), start.placementKey())
-        .thenApplyAsync(_ -> followNames(start, request), getBulkPool());
+        .thenApplyAsync(
+            _ -> followNames(start, request), leadership.getEnvironment().getBulkPool());
   }
 
   private PathResponse followNames(NodeId start, PathRequest request) {

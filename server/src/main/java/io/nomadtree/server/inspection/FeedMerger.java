@@ -65,16 +65,19 @@ final class FeedMerger {
                 + shareCount * query.getMaxCount() / shardCount,
             1,
             query.getMaxCount());
+    int firstChunkKeyCount = PageSelection.limitKeyCount(query.getMaxCount(), map);
     FeedQuery.Builder listing =
         query.toBuilder()
             .setListsKeys(true)
             .setMaxCount(keyCount)
+            .setMaxFirstChunkKeyCount(firstChunkKeyCount)
             .setMaxBytes(
                 Math.clamp(
                     shareCount * MAX_PAGE_BYTES / shardCount,
                     MIN_LISTED_BYTES,
                     FeedReader.MAX_PAGE_BYTES));
-    return PageSelection.listKeys(calls, shards, createRequest(listing), keyCount)
+    return PageSelection.listKeys(
+            calls, shards, createRequest(listing), Math.max(keyCount, firstChunkKeyCount))
         .thenApply(FeedMerger::listPages);
   }
 

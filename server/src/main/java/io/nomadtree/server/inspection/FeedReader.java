@@ -2,7 +2,7 @@ package io.nomadtree.server.inspection;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
-import io.nomadtree.server.commit.Coordinator;
+import io.nomadtree.server.commit.VerdictFence;
 import io.nomadtree.server.proto.FeedPage;
 import io.nomadtree.server.proto.FeedQuery;
 import io.nomadtree.server.proto.ShardCounters;
@@ -12,7 +12,6 @@ import io.nomadtree.server.runtime.MemoryBudget;
 import io.nomadtree.server.shard.ChunkCache;
 import io.nomadtree.server.shard.EncodedTransaction;
 import io.nomadtree.server.shard.Leadership;
-import io.nomadtree.server.shard.ReadGate;
 import io.nomadtree.server.shard.ShardKeys;
 import io.nomadtree.server.shard.ShardState;
 import io.nomadtree.server.shard.VerdictCursor;
@@ -20,37 +19,33 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * Reads one home shard's part of the change feed from its stored decisions, so the feed adds no
- * write to a commit. Call it on the shard's scheduler.
- *
- * <p>A page must never gain a verdict afterwards. The read gate makes this leader and all later
- * ones issue only higher timestamps, and the reader then waits for the attempts that may have drawn
- * lower ones before. A deposed leader cannot log their decisions, so it never answers without them.
+ * write to a commit. A page must never gain a verdict afterwards, so its range is closed first.
+ * Call it on the shard's scheduler.
  */
 final class FeedReader {
   static final int MAX_PAGE_BYTES = 1 << 20;
 
+  /**
+   * The verdicts of an upload are adjacent, so a shard's part of a page varies by whole chunks. A
+   * list of fewer chunks would end before the page on some of many shards, and cost further rounds.
+   */
+  private static final int FIRST_CHUNK_COUNT = 4;
+
   private final Leadership leadership;
-  private final ReadGate gate;
-  private final Coordinator coordinator;
+  private final VerdictFence fence;
   private final MemoryBudget budget;
   private final ChunkCache chunks;
 
-  FeedReader(
-      Leadership leadership,
-      ReadGate gate,
-      Coordinator coordinator,
-      MemoryBudget budget,
-      ChunkCache chunks) {
+  FeedReader(Leadership leadership, VerdictFence fence, MemoryBudget budget, ChunkCache chunks) {
     this.chunks = chunks;
     this.budget = budget;
     this.leadership = leadership;
-    this.gate = gate;
-    this.coordinator = coordinator;
+    this.fence = fence;
   }
 
   CompletableFuture<FeedPage> readPage(FeedQuery query) {
-    return gate.admit(query.getThrough())
-        .thenComposeAsync(_ -> coordinator.awaitRunningAttempts(), leadership.getExecutor())
+    return fence
+        .closeThrough(query.getThrough())
         .thenCompose(
             _ ->
                 hasNoVerdict(query)
@@ -93,7 +88,11 @@ final class FeedReader {
           break;
         }
         if (next.timestamp() > page.getAfter() && range.contains(next.homeKey())) {
-          if (count++ == query.getMaxCount() || byteCount >= maxBytes) {
+          boolean isInFirstChunks =
+              count < query.getMaxFirstChunkKeyCount()
+                  && cursor.getUsedEntryCount() <= FIRST_CHUNK_COUNT
+                  && byteCount < ChunkCache.MAX_CHUNK_BYTES;
+          if (!isInFirstChunks && (count >= query.getMaxCount() || byteCount >= maxBytes)) {
             page.getKeysBuilder().setHasMore(true);
             return page.setThrough(next.timestamp() - 1).build();
           }
@@ -108,6 +107,7 @@ final class FeedReader {
                     ? bytes
                     : UnsafeByteOperations.unsafeWrap(bytes.toByteArray()));
           }
+          count++;
           byteCount += bytes.size();
         }
       }

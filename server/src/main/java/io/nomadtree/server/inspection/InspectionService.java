@@ -5,7 +5,7 @@ import io.nomadtree.core.NodeId;
 import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.TransactionId;
-import io.nomadtree.server.commit.Coordinator;
+import io.nomadtree.server.commit.VerdictFence;
 import io.nomadtree.server.download.ScanService;
 import io.nomadtree.server.migration.LegacyTransactionIds;
 import io.nomadtree.server.migration.RetryLinkMigration;
@@ -69,7 +69,7 @@ public final class InspectionService {
   public InspectionService(
       Leadership leadership,
       ReadGate gate,
-      Coordinator coordinator,
+      VerdictFence fence,
       ShardRouter router,
       MemoryBudget budget,
       RetryLinkMigration retryLinks,
@@ -82,7 +82,7 @@ public final class InspectionService {
     this.leadership = leadership;
     this.gate = gate;
     this.budget = budget;
-    feed = new FeedReader(leadership, gate, coordinator, budget, feedChunks);
+    feed = new FeedReader(leadership, fence, budget, feedChunks);
     consumers = new ConsumerRegistry(leadership, gate);
     idempotencySecret = new IdempotencySecret(leadership);
     changes = new ChangePublisher(leadership, router);

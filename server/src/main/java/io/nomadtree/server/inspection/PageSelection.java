@@ -97,7 +97,7 @@ public final class PageSelection {
   }
 
   /** Returns whether the page is not full, and ends with a list that is cut off. */
-  boolean needsMoreKeys() {
+  public boolean needsMoreKeys() {
     return needsMoreKeys;
   }
 

@@ -16,6 +16,7 @@ import io.nomadtree.server.proto.StoredFieldVersion;
 import io.nomadtree.server.proto.StoredWriter;
 import io.nomadtree.server.runtime.MemoryAccount;
 import io.nomadtree.server.shard.ShardState;
+import io.nomadtree.server.storage.Messages;
 import io.nomadtree.server.tree.Cell;
 import io.nomadtree.server.tree.Edge;
 import io.nomadtree.server.tree.FieldVersion;
@@ -23,9 +24,11 @@ import io.nomadtree.server.tree.Header;
 import io.nomadtree.server.tree.TreeReader;
 import io.nomadtree.server.tree.Writer;
 import java.math.BigDecimal;
+import java.util.ArrayDeque;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.List;
-import java.util.Optional;
+import java.util.Objects;
 import java.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
 
@@ -37,7 +40,39 @@ record VersionReader(ShardState state, TreeReader reader, MemoryAccount memory) 
   private static final int MAX_REFERENCE_SOURCE_COUNT = 10_000;
 
   /** A write to the node's existence and position, which has a {@code writer}, or to a field. */
-  private record Write(long timestamp, @Nullable Writer writer, String field) {}
+  private record Write(long timestamp, @Nullable Writer writer, @Nullable FieldWriters field) {}
+
+  /** Reads the writers of one field backward in time, in growing batches. */
+  private static final class FieldWriters {
+    private static final int MAX_BATCH_SIZE = 256;
+
+    private final TreeReader reader;
+    private final Cell cell;
+    private final Deque<StoredWriter> batch = new ArrayDeque<>(1);
+    private int batchSize = 1;
+
+    FieldWriters(TreeReader reader, Cell cell) {
+      this.reader = reader;
+      this.cell = cell;
+    }
+
+    /** Returns the last writer up to {@code timestamp}, which must not exceed the previous one. */
+    @Nullable StoredWriter findWriter(long timestamp) {
+      while (!batch.isEmpty() && batch.getFirst().getTimestamp() > timestamp) {
+        batch.removeFirst();
+      }
+      if (batch.isEmpty()) {
+        reader.forEachVersion(
+            cell,
+            timestamp,
+            batchSize,
+            0,
+            stored -> batch.add(Messages.parse(StoredFieldVersion.parser(), stored).getWriter()));
+        batchSize = Math.min(2 * batchSize, MAX_BATCH_SIZE);
+      }
+      return batch.peekFirst();
+    }
+  }
 
   /** Edges are never pruned, so this also works below the horizon. */
   ChildList findChildren(ChildQuery query) {
@@ -159,7 +194,6 @@ record VersionReader(ShardState state, TreeReader reader, MemoryAccount memory) 
     while (!writes.isEmpty() && writes.peek().timestamp > result.getHorizon()) {
       Write write = writes.remove();
       long timestamp = write.timestamp;
-      Cell cell = new Cell(node, write.field);
       if (timestamp < lastTimestamp) {
         if (result.getChangesCount() == query.getMaxCount() || comparer.isPageFull()) {
           return result.setHasMore(true).build();
@@ -170,25 +204,20 @@ record VersionReader(ShardState state, TreeReader reader, MemoryAccount memory) 
                 timestamp - 1,
                 timestamp,
                 timestamp == query.getTo() ? query.getAfterField() : "");
-        Optional<StoredWriter> writer =
-            write.writer != null
-                ? Optional.of(write.writer.toStored())
-                : reader.readFieldVersions(cell, timestamp, 1).stream()
-                    .map(StoredFieldVersion::getWriter)
-                    .findFirst();
-        if (writer.isEmpty()) {
+        StoredWriter writer =
+            write.field != null
+                ? write.field.findWriter(timestamp)
+                : Objects.requireNonNull(write.writer).toStored();
+        if (writer == null) {
           // The version has been pruned meanwhile.
           break;
         }
-        result
-            .addChanges(change.setWriter(writer.get()))
-            .setHasMore(!change.getLastField().isEmpty());
+        result.addChanges(change.setWriter(writer)).setHasMore(!change.getLastField().isEmpty());
         lastTimestamp = timestamp;
       }
-      if (write.writer == null) {
-        for (StoredFieldVersion previous : reader.readFieldVersions(cell, timestamp - 1, 1)) {
-          writes.add(new Write(previous.getWriter().getTimestamp(), null, write.field));
-        }
+      StoredWriter previous = write.field == null ? null : write.field.findWriter(timestamp - 1);
+      if (previous != null) {
+        writes.add(new Write(previous.getTimestamp(), null, write.field));
       }
     }
     return result.build();
@@ -200,11 +229,11 @@ record VersionReader(ShardState state, TreeReader reader, MemoryAccount memory) 
         new PriorityQueue<>(Comparator.comparingLong(write -> -write.timestamp));
     List<Header> headers = reader.getHistory(node).headers();
     for (Header header : headers) {
-      writes.add(new Write(header.writer().timestamp(), header.writer(), ""));
+      writes.add(new Write(header.writer().timestamp(), header.writer(), null));
       // The delete of an ancestor leaves no tombstone on this node.
       Header end = header.isCreation() ? reader.findEndOfInterval(node, header) : null;
       if (end != null) {
-        writes.add(new Write(end.writer().timestamp(), end.writer(), ""));
+        writes.add(new Write(end.writer().timestamp(), end.writer(), null));
       }
     }
     if (!headers.isEmpty()) {
@@ -214,7 +243,9 @@ record VersionReader(ShardState state, TreeReader reader, MemoryAccount memory) 
               node,
               headers.getFirst(),
               to,
-              (field, timestamp) -> writes.add(new Write(timestamp, null, field)));
+              (field, timestamp) ->
+                  writes.add(
+                      new Write(timestamp, null, new FieldWriters(reader, new Cell(node, field)))));
     }
     return writes;
   }

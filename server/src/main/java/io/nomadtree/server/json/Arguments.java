@@ -8,6 +8,7 @@ import io.nomadtree.protocol.ErrorCode;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.time.format.DateTimeParseException;
+import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -106,9 +107,9 @@ public final class Arguments {
   OptionalLong findUnixMillis(String key) {
     String text = getText(key, LATEST);
     try {
-      return text.contains(":") || text.contains("-")
-          ? OptionalLong.of(Instant.parse(text).toEpochMilli())
-          : OptionalLong.empty();
+      return text.equals(LATEST) || text.chars().allMatch(HexFormat::isHexDigit)
+          ? OptionalLong.empty()
+          : OptionalLong.of(Instant.parse(text).toEpochMilli());
     } catch (DateTimeParseException | ArithmeticException e) {
       throw createMalformed(
           "%s is \"%s\"; expected a timestamp, or an instant such as 2027-01-07T08:00:00Z"

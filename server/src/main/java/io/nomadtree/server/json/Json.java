@@ -18,6 +18,7 @@ import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.jsontype.TypeSerializer;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.POJONode;
+import com.google.protobuf.ByteString;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -97,9 +98,22 @@ public final class Json {
     return MAPPER.createGenerator(output).disable(JsonGenerator.Feature.AUTO_CLOSE_TARGET);
   }
 
-  /** Writes one JSON value in UTF-8. */
+  /** Writes JSON text in UTF-8. */
   public interface TextWriter {
     void writeText(OutputStream output) throws IOException;
+  }
+
+  /** An output that can keep immutable bytes, in place of a copy. */
+  public interface SharingOutput {
+    void writeShared(ByteString text) throws IOException;
+  }
+
+  public static void writeText(ByteString text, OutputStream output) throws IOException {
+    if (output instanceof SharingOutput sharing) {
+      sharing.writeShared(text);
+    } else {
+      text.writeTo(output);
+    }
   }
 
   /** Returns a value whose text {@code writer} produces when {@link #write} reaches it. */

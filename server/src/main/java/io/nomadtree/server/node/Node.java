@@ -113,8 +113,9 @@ final class Node implements AutoCloseable {
     return statusSource.get();
   }
 
-  int countSyncs() {
-    return syncCountSource.getAsInt();
+  /** With more than two syncs in progress for each core, some are waiting for one. */
+  boolean hasSyncBacklog() {
+    return syncCountSource.getAsInt() > 2 * Runtime.getRuntime().availableProcessors();
   }
 
   /** Finishes the requests in progress, hands over the leaderships, and closes the storage. */
@@ -227,7 +228,7 @@ final class Node implements AutoCloseable {
                         .flatMap(List::stream)
                         .toList(),
                     new BackOffice(
-                            OfficeRuntime.SYSTEM,
+                            OfficeRuntime.createSystem(this::hasSyncBacklog),
                             service,
                             service.getReadServices(),
                             service.getNotices(),

@@ -6,6 +6,7 @@ import io.nomadtree.server.auth.TokenIssuer;
 import io.nomadtree.server.network.CertificateAuthority;
 import io.nomadtree.server.network.ListenException;
 import io.nomadtree.server.network.TlsFiles;
+import io.nomadtree.server.objectstore.ObjectStoreLocation;
 import io.nomadtree.server.runtime.DurableFiles;
 import io.nomadtree.server.runtime.SystemEnvironment;
 import io.nomadtree.server.storage.SharedMemoryMarker;
@@ -13,9 +14,13 @@ import io.nomadtree.server.warmup.SampleConnection;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -34,7 +39,8 @@ final class ScratchCluster implements AutoCloseable {
   private final ClusterKey key = ClusterKey.generate();
   private final @Nullable Path caFile;
   private ClusterLayout layout;
-  private final List<Node> nodes = new ArrayList<>();
+  private final Map<Integer, NodeConfiguration> configurationsByNodeId = new TreeMap<>();
+  private final Map<Integer, Node> nodesById = new TreeMap<>();
 
   /** Only {@link #startNodes} writes to {@code directory}. */
   ScratchCluster(Path directory, boolean usesTls) throws IOException {
@@ -69,6 +75,7 @@ final class ScratchCluster implements AutoCloseable {
     DurableFiles.createPrivateDirectory(directory);
     Path keyFile = directory.resolve("cluster.key");
     key.write(keyFile);
+    ArchiveConfiguration archive = createArchive();
     CertificateAuthority authority = caFile == null ? null : new CertificateAuthority();
     for (int nodeId : layout.listNodeIds()) {
       TlsFiles tls = null;
@@ -94,19 +101,37 @@ final class ScratchCluster implements AutoCloseable {
               null,
               null,
               TUNING,
-              null,
+              archive,
               false);
-      nodes.add(
-          Node.start(
-              configuration,
-              new SystemEnvironment(failureHandler),
-              SharedMemoryMarker::createPrivate,
-              /* foundsCluster= */ true));
+      configurationsByNodeId.put(nodeId, configuration);
+      startNode(nodeId, failureHandler);
     }
   }
 
+  void startNode(int nodeId, Consumer<Throwable> failureHandler) throws IOException {
+    nodesById.put(
+        nodeId,
+        Node.start(
+            Objects.requireNonNull(configurationsByNodeId.get(nodeId)),
+            new SystemEnvironment(failureHandler),
+            SharedMemoryMarker::createPrivate,
+            /* foundsCluster= */ true));
+  }
+
+  void stopNode(int nodeId) {
+    Objects.requireNonNull(nodesById.remove(nodeId)).close();
+  }
+
+  private ArchiveConfiguration createArchive() throws IOException {
+    ClusterKey.generate().write(directory.resolve(ArchiveConfiguration.KEY_FILE));
+    Path archiveDirectory = Files.createDirectory(directory.resolve("archive"));
+    return ArchiveConfiguration.NONE
+        .withStoreLocation(ObjectStoreLocation.ofDirectory(archiveDirectory))
+        .resolvePaths(directory);
+  }
+
   boolean isServing() {
-    return nodes.stream()
+    return nodesById.values().stream()
             .flatMap(node -> node.getStatus().getReplicasList().stream())
             .filter(ReplicaStatus::getServing)
             .count()
@@ -125,8 +150,8 @@ final class ScratchCluster implements AutoCloseable {
   /** Stops the nodes, and leaves their files. */
   @Override
   public void close() {
-    nodes.forEach(Node::close);
-    nodes.clear();
+    nodesById.values().forEach(Node::close);
+    nodesById.clear();
   }
 
   private static ClusterLayout createLayout() throws IOException {

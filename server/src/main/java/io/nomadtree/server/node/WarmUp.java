@@ -3,6 +3,7 @@ package io.nomadtree.server.node;
 import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.VerdictStatus;
+import io.nomadtree.server.network.ListenException;
 import io.nomadtree.server.runtime.DurableFiles;
 import io.nomadtree.server.runtime.Failures;
 import io.nomadtree.server.warmup.SampleFleet;
@@ -32,6 +33,12 @@ final class WarmUp {
   /** Enough for uploads to form batches. */
   private static final int CLIENT_COUNT = 12;
 
+  /** The scratch nodes restart in turn, early enough for the compiler to finish afterwards. */
+  private static final List<Integer> RESTART_SYNC_COUNTS = List.of(500, 4000, 8000);
+
+  /** A restarted scratch node has to catch up on so many syncs. */
+  private static final int MISSED_SYNC_COUNT = 150;
+
   private static final long MIN_HEAP_BYTES = 1L << 30;
   private static final long MIN_FREE_DISK_BYTES = 2L << 30;
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
@@ -47,6 +54,8 @@ final class WarmUp {
   private final AtomicInteger commitCount = new AtomicInteger();
   private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
   private volatile boolean isComplete;
+  private volatile boolean hasStoppedNode;
+  private final AtomicInteger restartCount = new AtomicInteger();
 
   /**
    * @param directory is deleted before and after the run; its parent must exist
@@ -68,6 +77,10 @@ final class WarmUp {
     return commitCount.get();
   }
 
+  int getRestartCount() {
+    return restartCount.get();
+  }
+
   /** Blocks until the compiler is idle or the run is cancelled. Returns the cause of a failure. */
   Optional<String> run() {
     Logging.setThreadMuted(true);
@@ -82,7 +95,7 @@ final class WarmUp {
         while (!cluster.isServing() && !shouldStop()) {
           Thread.sleep(POLL_INTERVAL);
         }
-        if (!shouldStop()) {
+        if (awaitTurn()) {
           runFleet(cluster);
         }
       } finally {
@@ -114,6 +127,7 @@ final class WarmUp {
       clients.add(Thread.ofPlatform().daemon().name("warm-up-", i).start(() -> runClient(fleet)));
     }
     try {
+      restartNodes(cluster);
       awaitIdleCompiler();
     } finally {
       isComplete = true;
@@ -135,6 +149,39 @@ final class WarmUp {
         }
       }
     }
+  }
+
+  /**
+   * Compiled code is discarded at the first branch that its profile lacks. Without these failovers,
+   * that would happen during the first real one.
+   */
+  private void restartNodes(ScratchCluster cluster) throws IOException, InterruptedException {
+    for (int firstSyncCount : RESTART_SYNC_COUNTS) {
+      int nodeId = 1 + restartCount.get();
+      if (!awaitSyncCount(firstSyncCount)) {
+        return;
+      }
+      hasStoppedNode = true;
+      cluster.stopNode(nodeId);
+      if (!awaitSyncCount(syncCount.get() + MISSED_SYNC_COUNT)) {
+        return;
+      }
+      try {
+        cluster.startNode(nodeId, this::recordFailure);
+      } catch (ListenException e) {
+        // Another socket has taken its ephemeral port, and two nodes are enough.
+        return;
+      }
+      restartCount.incrementAndGet();
+    }
+  }
+
+  /** Returns whether the run goes on. */
+  private boolean awaitSyncCount(int count) throws InterruptedException {
+    while (syncCount.get() < count && !shouldStop()) {
+      Thread.sleep(POLL_INTERVAL);
+    }
+    return !shouldStop();
   }
 
   /** The syncs go on meanwhile, because the JVM drops queued methods that are no longer called. */
@@ -165,12 +212,18 @@ final class WarmUp {
         }
         syncCount.incrementAndGet();
       } catch (IOException | InterruptedException | RuntimeException e) {
-        if (!(e instanceof NomadtreeException error && error.getCode() == ErrorCode.UNAVAILABLE)) {
+        if (!isTransient(e)) {
           recordFailure(e);
           return;
         }
       }
     }
+  }
+
+  private boolean isTransient(Exception failure) {
+    return failure instanceof NomadtreeException error
+        ? error.getCode() == ErrorCode.UNAVAILABLE
+        : failure instanceof IOException && hasStoppedNode;
   }
 
   /** Waits while the run is paused, and returns whether it goes on. */

@@ -14,14 +14,14 @@ final class WarmUpRunner {
   private static final Logger LOGGER = LoggerFactory.getLogger(WarmUpRunner.class);
   private static final int BUSY_UPLOADS_PER_SECOND = 10;
 
-  /** More syncs in progress than this are waiting for a core. */
-  private static final int MAX_REAL_SYNC_COUNT = 2 * Runtime.getRuntime().availableProcessors();
-
   private static final int SYNC_COUNT_BEFORE_LISTENING = 300;
   private static final long MAX_SAMPLING_SECONDS_BEFORE_LISTENING = 10;
 
   /** A longer recovery must show in the status. */
   private static final long MAX_RECOVERY_SECONDS_BEFORE_LISTENING = 20;
+
+  /** After a restart of all nodes, the waiting devices arrive within this time. */
+  private static final long LEADER_DELAY_SECONDS = 3;
 
   private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
 
@@ -43,7 +43,7 @@ final class WarmUpRunner {
         new WarmUp(
             configuration.dataDirectory().resolve(".warm-up"),
             configuration.tls() != null,
-            () -> node.countSyncs() > MAX_REAL_SYNC_COUNT || isRecovering(),
+            () -> node.hasSyncBacklog() || isRecovering() || expectsBacklog(),
             () -> getElapsedSeconds() >= timeoutSeconds || isBusy());
   }
 
@@ -82,6 +82,13 @@ final class WarmUpRunner {
     } finally {
       environment.setWarmingUp(false);
     }
+  }
+
+  /** The scratch nodes' start cannot pause, and would take the cores of the first real syncs. */
+  private boolean expectsBacklog() {
+    return getElapsedSeconds() < LEADER_DELAY_SECONDS
+        && listReplicas().stream()
+            .anyMatch(replica -> replica.getServing() || replica.getLeaderNodeId() == 0);
   }
 
   private boolean isRecovering() {

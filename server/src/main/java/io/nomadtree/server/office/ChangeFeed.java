@@ -2,7 +2,6 @@ package io.nomadtree.server.office;
 
 import com.fasterxml.jackson.core.SerializableString;
 import com.fasterxml.jackson.core.io.SerializedString;
-import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.nomadtree.core.Timestamps;
 import io.nomadtree.core.codec.TransactionReader;
@@ -18,6 +17,7 @@ import io.nomadtree.server.shard.Epochs;
 import io.nomadtree.server.shard.TransactionHeads;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -29,12 +29,19 @@ final class ChangeFeed {
   private static final int DEFAULT_EVENT_COUNT = 100;
   private static final int MAX_EVENT_COUNT = 10_000;
   private static final int MIN_FILTERED_COUNT = 1000;
+
+  /**
+   * One thread formats about 40,000 events a second, and waits for their headers. So a large page
+   * is divided into slices, each with a thread.
+   */
+  private static final int MAX_SLICE_COUNT = 4;
+
+  private static final int MIN_SLICE_BYTES = 512 << 10;
   private static final SerializableString CURSOR = new SerializedString("cursor");
 
   private final ClusterAccess cluster;
   private final List<String> subtree;
   private final FeedCursor start;
-  private final EventFormatter formatter;
   private final @Nullable String label;
   private final int maxCount;
 
@@ -42,13 +49,11 @@ final class ChangeFeed {
   private final long lostAfter;
 
   private long position;
-  private JsonNode events = Json.createObject().arrayNode();
-  private int eventCount;
+  private EventPage events = EventPage.EMPTY;
 
   private ChangeFeed(ClusterAccess cluster, Arguments request) {
     this.cluster = cluster;
     subtree = cluster.getPaths().checkReadable(request.getText("path", "/"));
-    formatter = new EventFormatter(cluster, subtree, /* expandsMerges= */ true);
     label = request.hasValue("label") ? request.getText("label") : null;
     maxCount = request.getLimit(DEFAULT_EVENT_COUNT, MAX_EVENT_COUNT);
     start = findStart(cluster, request).limitToBackup(cluster);
@@ -72,14 +77,15 @@ final class ChangeFeed {
             feed.label == null ? feed.maxCount : Math.max(feed.maxCount, MIN_FILTERED_COUNT),
             Math.min(request.getCount("waitMillis", 0), ApiLimits.MAX_SILENCE_MILLIS));
     feed.addEvents(ClusterAccess.await(poll.readFirstPage(feed.position)));
-    while (feed.eventCount == 0 && ClusterAccess.await(poll.awaitVerdict(feed.position))) {
+    while (feed.events.eventCount() == 0 && ClusterAccess.await(poll.awaitVerdict(feed.position))) {
       feed.addEvents(ClusterAccess.await(poll.readNextPage(feed.position)));
     }
     boolean wasReaderEmpty = feed.start.isReaderEmpty() || feed.start.timestamp() == 0;
     if (!wasReaderEmpty) {
       ErasedPaths.checkPath(cluster, feed.subtree, feed.start.timestamp());
     }
-    boolean isReaderEmpty = wasReaderEmpty && feed.eventCount == 0 && !feed.subtree.isEmpty();
+    boolean isReaderEmpty =
+        wasReaderEmpty && feed.events.eventCount() == 0 && !feed.subtree.isEmpty();
     Epochs epochs = cluster.getEpochs();
     ObjectNode reply = Json.createObject();
     if (feed.lostAfter != Epochs.UNLIMITED) {
@@ -89,8 +95,9 @@ final class ChangeFeed {
         .put(
             "cursor",
             new FeedCursor(epochs.getCurrent(), feed.position, isReaderEmpty).format(epochs))
-        .put("hasMore", poll.hasMore(feed.position));
-    return reply.set("events", feed.events);
+        .put("hasMore", poll.hasMore(feed.position))
+        .put("epoch", Integer.toUnsignedString(epochs.getCurrent()));
+    return reply.set("events", feed.events.toArray());
   }
 
   private static FeedCursor findStart(ClusterAccess cluster, Arguments request) {
@@ -109,7 +116,6 @@ final class ChangeFeed {
   private void addEvents(FeedPage page) {
     position = page.getThrough();
     List<StoredTransaction> matches = new ArrayList<>();
-    long encodedBytes = 0;
     for (StoredTransaction stored : page.getTransactionsList()) {
       if (matches.size() == maxCount) {
         position = getTimestamp(stored) - 1;
@@ -118,25 +124,55 @@ final class ChangeFeed {
       if (label == null
           || label.equals(TransactionHeads.parseHead(stored).getMetadata().getLabel())) {
         matches.add(stored);
-        encodedBytes += stored.getSerializedSize();
       }
     }
+    events = formatPage(matches);
+    if (events.coveredCount() < matches.size()) {
+      position = getTimestamp(matches.get(events.coveredCount())) - 1;
+    }
+  }
+
+  private EventPage formatPage(List<StoredTransaction> transactions) {
+    int count = transactions.size();
+    int maxSliceCount = Math.min(MAX_SLICE_COUNT, cluster.runtime().maxThreadCount().getAsInt());
+    int sliceCount =
+        Math.clamp(Math.min(count, sumBytes(transactions) / MIN_SLICE_BYTES), 1, maxSliceCount);
+    if (sliceCount == 1) {
+      return formatSlice(cluster, transactions, sliceCount);
+    }
+    List<CompletableFuture<EventPage>> slices = new ArrayList<>();
+    for (ClusterAccess access : cluster.splitForThreads(sliceCount)) {
+      int index = slices.size();
+      List<StoredTransaction> slice =
+          transactions.subList(index * count / sliceCount, (index + 1) * count / sliceCount);
+      slices.add(
+          CompletableFuture.supplyAsync(
+              () -> formatSlice(access, slice, sliceCount), cluster.runtime().executor()));
+    }
+    // No slice may reserve memory after the request has ended, so a failure waits for all.
+    ClusterAccess.await(CompletableFuture.allOf(slices.toArray(CompletableFuture<?>[]::new)));
+    return slices.stream()
+        .map(CompletableFuture::join)
+        .reduce(EventPage.EMPTY, EventPage::appendPage);
+  }
+
+  private EventPage formatSlice(
+      ClusterAccess access, List<StoredTransaction> transactions, int sliceCount) {
     TransactionReader reader = new TransactionReader();
-    byte[] cursor = FeedCursor.createTemplate(cluster.getEpochs());
-    EventFormatter.Page formatted =
-        formatter.formatEvents(
-            matches.stream().map(stored -> EventSource.read(stored, reader)).iterator(),
-            encodedBytes,
+    byte[] cursor = FeedCursor.createTemplate(access.getEpochs());
+    return new EventFormatter(access, subtree, /* expandsMerges= */ true, sliceCount)
+        .formatEvents(
+            transactions.stream().map(stored -> EventSource.read(stored, reader)).iterator(),
+            sumBytes(transactions),
             (record, json) -> {
               FeedCursor.setTimestamp(cursor, record.getVerdict().getTimestamp());
               json.writeFieldName(CURSOR);
               json.writeRawUTF8String(cursor, 0, cursor.length);
             });
-    events = formatted.events();
-    eventCount = formatted.eventCount();
-    if (formatted.coveredCount() < matches.size()) {
-      position = getTimestamp(matches.get(formatted.coveredCount())) - 1;
-    }
+  }
+
+  private static long sumBytes(List<StoredTransaction> transactions) {
+    return transactions.stream().mapToLong(StoredTransaction::getSerializedSize).sum();
   }
 
   private static long getTimestamp(StoredTransaction stored) {

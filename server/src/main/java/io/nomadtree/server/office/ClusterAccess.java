@@ -20,7 +20,10 @@ import io.nomadtree.server.runtime.MemoryBudget;
 import io.nomadtree.server.shard.Epochs;
 import io.nomadtree.server.sync.NodeService;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -76,6 +79,24 @@ record ClusterAccess(
 
   ClusterAccess withPrincipal(Principal other) {
     return new ClusterAccess(service, reads, runtime, other, memoryReserver, missingShards);
+  }
+
+  /** Returns an access for each of {@code count} threads. Their reservations of heap add up. */
+  List<ClusterAccess> splitForThreads(int count) {
+    long[] reservedBytes = new long[count];
+    List<ClusterAccess> accesses = new ArrayList<>();
+    for (int index = 0; index < count; index++) {
+      int threadIndex = index;
+      LongConsumer reserver =
+          byteCount -> {
+            synchronized (reservedBytes) {
+              reservedBytes[threadIndex] = Math.max(reservedBytes[threadIndex], byteCount);
+              memoryReserver.accept(Arrays.stream(reservedBytes).sum());
+            }
+          };
+      accesses.add(new ClusterAccess(service, reads, runtime, principal, reserver, missingShards));
+    }
+    return accesses;
   }
 
   /**

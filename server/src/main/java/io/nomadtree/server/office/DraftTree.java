@@ -7,6 +7,7 @@ import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.core.OperationNodes;
 import io.nomadtree.core.Values;
 import io.nomadtree.core.retry.ReferenceTrial;
+import io.nomadtree.protocol.Coverage;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.GuardFailure;
 import io.nomadtree.protocol.Insert;
@@ -258,6 +259,11 @@ final class DraftTree implements ReferenceTrial.View {
   @Override
   public boolean isPositionedByAuthor(NodeId node) {
     return positionedNodes.contains(node);
+  }
+
+  @Override
+  public Coverage getCoverage(NodeId node) {
+    return snapshot.hasTruncatedListing(node) ? Coverage.TRUNCATED_SUBTREE : Coverage.WHOLE_SUBTREE;
   }
 
   private boolean holdsSlot(NodeId node, Slot slot) {

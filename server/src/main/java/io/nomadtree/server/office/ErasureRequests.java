@@ -57,6 +57,7 @@ final class ErasureRequests {
     }
 
     NodeId node = resolveTarget(cluster, request.getText("node"), erasure.getFieldsCount() == 0);
+    checkSpelling(cluster, node, erasure.getFieldsList());
     Remover remover =
         new Remover(
             createCalls(cluster), cluster.reads().clock(), cluster.runtime().random()::nextLong);
@@ -229,6 +230,30 @@ final class ErasureRequests {
       throw Arguments.createMalformed("the root and the node of the rules cannot be erased");
     }
     return node;
+  }
+
+  /**
+   * A field without a value can have a history, so it is accepted. But the report must not confirm
+   * the erasure of "Phone" while "phone" stays.
+   */
+  private static void checkSpelling(ClusterAccess cluster, NodeId node, List<String> fields) {
+    if (fields.isEmpty()) {
+      return;
+    }
+    List<String> currentFields =
+        ClusterAccess.await(createCalls(cluster).listFields(node, cluster.getLatestTimestamp()));
+    for (String field : fields) {
+      if (currentFields.contains(field)) {
+        continue;
+      }
+      for (String current : currentFields) {
+        if (current.strip().equalsIgnoreCase(field.strip()) && !fields.contains(current)) {
+          throw Arguments.createMalformed(
+              "node %s has no field \"%s\", but has \"%s\"; correct the name, or give both"
+                  .formatted(node, field, current));
+        }
+      }
+    }
   }
 
   /** Shows a misspelled name in a dry run. */

@@ -1,26 +1,31 @@
 package io.nomadtree.server.office;
 
 import com.fasterxml.jackson.core.JsonGenerator;
-import com.fasterxml.jackson.databind.JsonNode;
 import com.google.protobuf.ByteString;
 import io.nomadtree.server.json.Json;
 import io.nomadtree.server.office.EventWriter.Event;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The text of the array of one page's events. The event that fills the page is written only with
- * the reply, because its text can have gigabytes. Not thread-safe.
+ * The text of the events of one slice of a page. The event that fills it is written only with the
+ * reply, because its text can have gigabytes. Not thread-safe.
  */
 final class EventBuffer extends OutputStream {
   private static final int MAX_PAGE_BYTES = 32 << 20;
 
+  /** The generator needs an open array to separate the events. */
+  private static final int FIRST_EVENT_OFFSET = "[".length();
+
   private final ClusterAccess cluster;
   private final EventWriter.Completer completer;
   private final long encodedBytes;
-  private final ByteString.Output text = ByteString.newOutput();
+  private final int maxBytes;
+  private final List<ByteString> pieces = new ArrayList<>();
   private final JsonGenerator json;
   private final EventWriter writer;
   private int eventCount;
@@ -28,15 +33,17 @@ final class EventBuffer extends OutputStream {
   private int reservedBytes;
 
   /** The end of the last whole event in the text. */
-  private int completeBytes = "[".length();
+  private int completeBytes = FIRST_EVENT_OFFSET;
 
   private @Nullable Event lastEvent;
 
-  /** {@code encodedBytes} is the size of the page's transactions. */
-  EventBuffer(ClusterAccess cluster, EventWriter.Completer completer, long encodedBytes) {
+  /** {@code encodedBytes} is the size of the slice's transactions. */
+  EventBuffer(
+      ClusterAccess cluster, EventWriter.Completer completer, long encodedBytes, int sliceCount) {
     this.cluster = cluster;
     this.completer = completer;
     this.encodedBytes = encodedBytes;
+    maxBytes = MAX_PAGE_BYTES / sliceCount;
     try {
       json = Json.createGenerator(this);
       json.writeStartArray();
@@ -60,7 +67,7 @@ final class EventBuffer extends OutputStream {
       writer.writeEvent(event);
       completeBytes = flushedBytes + json.getOutputBuffered();
     } catch (IOException e) {
-      if (flushedBytes <= MAX_PAGE_BYTES) {
+      if (flushedBytes <= maxBytes) {
         throw new UncheckedIOException(e);
       }
       lastEvent = event;
@@ -71,8 +78,8 @@ final class EventBuffer extends OutputStream {
     }
   }
 
-  /** Ends the page, and returns a value for {@link Json#write}. */
-  JsonNode finishArray() {
+  /** Ends the slice, and returns its {@link EventPage#texts}. */
+  List<Json.TextWriter> finishTexts() {
     try {
       if (lastEvent == null) {
         json.flush();
@@ -80,24 +87,22 @@ final class EventBuffer extends OutputStream {
     } catch (IOException _) {
       // The text has passed the limit, but it is complete.
     }
-    ByteString complete = text.toByteString().substring(0, completeBytes);
-    return Json.createRawValue(
-        output -> {
-          complete.writeTo(output);
-          writeLastEvent(output);
-          output.write(']');
-        });
+    List<Json.TextWriter> texts = new ArrayList<>();
+    if (completeBytes > FIRST_EVENT_OFFSET) {
+      ByteString text = ByteString.copyFrom(pieces).substring(FIRST_EVENT_OFFSET, completeBytes);
+      texts.add(output -> Json.writeText(text, output));
+    }
+    Event last = lastEvent;
+    if (last != null) {
+      texts.add(output -> writeEvent(last, output));
+    }
+    return texts;
   }
 
-  private void writeLastEvent(OutputStream output) throws IOException {
-    if (lastEvent != null) {
-      if (eventCount > 1) {
-        output.write(',');
-      }
-      JsonGenerator lastJson = Json.createGenerator(output);
-      new EventWriter(cluster, completer, lastJson).writeEvent(lastEvent);
-      lastJson.close();
-    }
+  private void writeEvent(Event event, OutputStream output) throws IOException {
+    JsonGenerator generator = Json.createGenerator(output);
+    new EventWriter(cluster, completer, generator).writeEvent(event);
+    generator.close();
   }
 
   @Override
@@ -108,10 +113,10 @@ final class EventBuffer extends OutputStream {
   /** Keeps the bytes also if it throws, because they can include the end of earlier events. */
   @Override
   public void write(byte[] bytes, int offset, int length) throws IOException {
-    text.write(bytes, offset, length);
+    pieces.add(ByteString.copyFrom(bytes, offset, length));
     flushedBytes += length;
-    if (flushedBytes > MAX_PAGE_BYTES) {
-      throw new IOException("the page exceeds " + MAX_PAGE_BYTES + " bytes");
+    if (flushedBytes > maxBytes) {
+      throw new IOException("the events exceed " + maxBytes + " bytes");
     }
   }
 }

@@ -1,6 +1,5 @@
 package io.nomadtree.server.office;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.codec.TransactionReader;
 import io.nomadtree.protocol.CommittedOperation;
@@ -13,7 +12,6 @@ import io.nomadtree.protocol.VerdictStatus;
 import io.nomadtree.server.commit.TransactionFinder;
 import io.nomadtree.server.inspection.NodePath;
 import io.nomadtree.server.inspection.NodePositions;
-import io.nomadtree.server.json.Json;
 import io.nomadtree.server.json.TransactionJson;
 import io.nomadtree.server.office.EffectLister.Effect;
 import java.util.ArrayList;
@@ -30,13 +28,12 @@ import java.util.Set;
  *
  * @param subtree the names of a path that the caller may read
  * @param expandsMerges whether to list the steps of a mergeWithChildren, which needs its history
+ * @param sliceCount how many formatters share the limits of one page
  */
-record EventFormatter(ClusterAccess cluster, List<String> subtree, boolean expandsMerges) {
+record EventFormatter(
+    ClusterAccess cluster, List<String> subtree, boolean expandsMerges, int sliceCount) {
 
   private static final int MAX_PAGE_EXPANDED_EFFECTS = 100_000;
-
-  /** {@code events} is a value for {@link Json#write}. It covers the first sources. */
-  record Page(JsonNode events, int eventCount, int coveredCount) {}
 
   /** {@code effects} is empty for a failure, and if the source has plain operations. */
   private record Entry(EventSource source, List<Effect> effects) {}
@@ -46,14 +43,14 @@ record EventFormatter(ClusterAccess cluster, List<String> subtree, boolean expan
    *
    * @param sources are read after the heap for {@code encodedBytes}, their size, is reserved
    */
-  Page formatEvents(
+  EventPage formatEvents(
       Iterator<EventSource> sources, long encodedBytes, EventWriter.Completer completer) {
     cluster.reserveReplyMemory(encodedBytes, 0);
     Set<NodeId> nodes = new HashSet<>();
     List<Entry> entries = listEntries(sources, nodes);
     StableLocations locations = refineEffects(entries, nodes);
     TransactionReader reader = new TransactionReader();
-    EventBuffer buffer = new EventBuffer(cluster, completer, encodedBytes);
+    EventBuffer buffer = new EventBuffer(cluster, completer, encodedBytes, sliceCount);
     int count = 0;
     while (count < entries.size() && !buffer.isFull()) {
       Entry entry = entries.get(count++);
@@ -65,14 +62,15 @@ record EventFormatter(ClusterAccess cluster, List<String> subtree, boolean expan
         buffer.addEvent(new EventWriter.Event(operations, redactVerdict(operations)));
       }
     }
-    return new Page(buffer.finishArray(), buffer.getEventCount(), count);
+    return new EventPage(
+        buffer.finishTexts(), buffer.getEventCount(), count, buffer.isFull() || sources.hasNext());
   }
 
   /** Returns the first sources, until their merges fill the page, and adds their {@code nodes}. */
   private List<Entry> listEntries(Iterator<EventSource> sources, Set<NodeId> nodes) {
     List<Entry> entries = new ArrayList<>();
     long expandedCount = 0;
-    while (sources.hasNext() && expandedCount < MAX_PAGE_EXPANDED_EFFECTS) {
+    while (sources.hasNext() && expandedCount < MAX_PAGE_EXPANDED_EFFECTS / sliceCount) {
       EventSource source = sources.next();
       TransactionRecord record = source.record();
       List<Effect> effects = List.of();

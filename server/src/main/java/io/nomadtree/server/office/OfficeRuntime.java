@@ -3,6 +3,8 @@ package io.nomadtree.server.office;
 import java.security.SecureRandom;
 import java.util.Random;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
+import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 
 /**
@@ -11,8 +13,19 @@ import java.util.function.LongSupplier;
  *
  * @param executor runs each task on a thread that may block, off the pools of the sync path
  * @param random also generates secrets
+ * @param maxThreadCount how many threads one request may keep busy now
  */
-public record OfficeRuntime(Executor executor, Random random, LongSupplier nanoClock) {
-  public static final OfficeRuntime SYSTEM =
-      new OfficeRuntime(Thread::startVirtualThread, new SecureRandom(), System::nanoTime);
+public record OfficeRuntime(
+    Executor executor, Random random, LongSupplier nanoClock, IntSupplier maxThreadCount) {
+  static final OfficeRuntime SYSTEM = createSystem(() -> false);
+
+  /** A request gets half of the cores, but only one while syncs are waiting for a core. */
+  public static OfficeRuntime createSystem(BooleanSupplier hasSyncBacklog) {
+    int halfCoreCount = Math.max(1, Runtime.getRuntime().availableProcessors() / 2);
+    return new OfficeRuntime(
+        Thread::startVirtualThread,
+        new SecureRandom(),
+        System::nanoTime,
+        () -> hasSyncBacklog.getAsBoolean() ? 1 : halfCoreCount);
+  }
 }

@@ -218,6 +218,10 @@ final class SnapshotTree {
     }
   }
 
+  boolean hasTruncatedListing(NodeId node) {
+    return truncatedListings.containsKey(node);
+  }
+
   /** Only the operation that discards a subtree may see a part of a node's children. */
   void discardTruncatedListings() {
     truncatedListings.clear();

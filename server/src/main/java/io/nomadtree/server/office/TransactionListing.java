@@ -123,8 +123,8 @@ final class TransactionListing {
             loaded);
     Map<CommittedOperation, ObjectNode> conflicts = formatConflicts(cluster, loaded);
     ObjectNode reply = Json.createObject();
-    EventFormatter.Page events =
-        new EventFormatter(cluster, List.of(), /* expandsMerges= */ false)
+    EventPage events =
+        new EventFormatter(cluster, List.of(), /* expandsMerges= */ false, /* sliceCount= */ 1)
             .formatEvents(
                 records.stream().map(EventSource::of).iterator(),
                 page.getSerializedSize(),
@@ -134,7 +134,7 @@ final class TransactionListing {
                   json.writeFieldName("resolution");
                   json.writeTree(TransactionJson.formatResolution(record));
                 });
-    reply.set("transactions", events.events());
+    reply.set("transactions", events.toArray());
     int coveredCount = events.coveredCount();
     long lastTimestamp =
         page.getHasMore() || coveredCount < page.getRecordsCount()

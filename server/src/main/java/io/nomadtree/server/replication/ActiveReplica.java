@@ -10,6 +10,7 @@ import io.nomadtree.server.replication.proto.IdleGroup;
 import io.nomadtree.server.replication.proto.ReplicaMessage;
 import io.nomadtree.server.runtime.Scheduler;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -293,6 +294,7 @@ final class ActiveReplica {
     if (supervisor != null || raft.hasApplyBatch()) {
       applyCommittedEntries(raft);
     }
+    beginSessionIfDue(raft);
     if (session != null) {
       session.completeRound();
     }
@@ -309,12 +311,20 @@ final class ActiveReplica {
       if (session != null) {
         session.completeAppend();
       } else if (entry.getTerm() == raft.getLeaderTerm()) {
-        beginSession(raft, entry.getTerm());
+        Objects.requireNonNull(supervisor).transferToDeputy();
       }
     }
   }
 
-  private void beginSession(RaftDriver raft, int term) {
+  /** A leader that passes the leadership on must not start to fill its caches. */
+  private void beginSessionIfDue(RaftDriver raft) {
+    int term = raft.getLeaderTerm();
+    if (session != null
+        || term == 0
+        || state.getAppliedPosition().getTerm() != term
+        || raft.isTransferringLeadership()) {
+      return;
+    }
     LOGGER.info("Group {}: leading in term {}", context.groupId(), term);
     session = new LeaderSession(term, raft, scheduler);
     stateMachine.onLeadershipGained(term);

@@ -17,7 +17,7 @@ final class ElectionGuard {
   /** How long other members leave the first election to the preferred leader. */
   private static final long INITIAL_CAMPAIGN_DELAY_MILLIS = 700;
 
-  /** After a leader's failure, the other voters campaign this far apart. */
+  /** After a leader's failure, the other voters campaign this far apart, a cold one last. */
   private static final long CAMPAIGN_INTERVAL_MILLIS = 50;
 
   private final ReplicaContext context;
@@ -26,9 +26,12 @@ final class ElectionGuard {
   private final RaftNodeImpl node;
   private final RaftTimers timers;
   private long earliestCampaignMillis = Long.MIN_VALUE;
+  private long voteEndMillis = Long.MIN_VALUE;
 
   /** The suspected leader, until another member's request for a pre-vote arrives; otherwise 0. */
   private int failedNodeId;
+
+  private int deputyNodeId;
 
   /** Until then, another member has the turn to campaign. */
   private long turnMillis = Long.MIN_VALUE;
@@ -54,6 +57,15 @@ final class ElectionGuard {
   }
 
   private boolean canLead() {
+    return acceptsTransfer() && context.getMonotonicMillis() >= voteEndMillis;
+  }
+
+  /** Leaves the candidate that has just got this replica's vote the time to win. */
+  void recordVote() {
+    voteEndMillis = context.getMonotonicMillis() + RaftTimers.ELECTION_TIMEOUT_MILLIS;
+  }
+
+  private boolean acceptsTransfer() {
     return rejoin.canLead() && context.getMonotonicMillis() >= earliestCampaignMillis;
   }
 
@@ -68,20 +80,41 @@ final class ElectionGuard {
       timers.expireHeartbeatTimeout();
       node.leader(null);
       failedNodeId = nodeId;
-      campaignAfter(getRank(context.nodeId()) * CAMPAIGN_INTERVAL_MILLIS);
+      deputyNodeId = rankVoters().stream().findFirst().orElse(0);
+      int rank = context.environment().isWarmingUp() ? countVoters() : getRank(context.nodeId());
+      campaignAfter(rank * CAMPAIGN_INTERVAL_MILLIS);
     }
+  }
+
+  private int countVoters() {
+    return membership.getEffective().getVoterNodeIdsCount();
   }
 
   private int getLeaderNodeId() {
     return Endpoint.toNodeId(node.getLeaderEndpoint());
   }
 
-  /** The order differs between groups, so that those of a failed node go to different nodes. */
+  /**
+   * Returns the voter that should follow the leader whose failure caused the last campaign, or 0.
+   * It often loses the election, because it was a standby and lacks entries.
+   */
+  int takeDeputyNodeId() {
+    int nodeId = deputyNodeId;
+    deputyNodeId = 0;
+    return nodeId;
+  }
+
   private int getRank(int nodeId) {
+    List<Integer> nodeIds = rankVoters();
+    return nodeIds.contains(nodeId) ? nodeIds.indexOf(nodeId) : nodeIds.size();
+  }
+
+  /** The order differs between groups, so that those of a failed node go to different nodes. */
+  private List<Integer> rankVoters() {
     List<Integer> nodeIds = new ArrayList<>(membership.getEffective().getVoterNodeIdsList());
     nodeIds.removeIf(id -> id == failedNodeId);
     Collections.rotate(nodeIds, context.groupId());
-    return nodeIds.contains(nodeId) ? nodeIds.indexOf(nodeId) : nodeIds.size();
+    return nodeIds;
   }
 
   private void campaignAfter(long delayMillis) {
@@ -127,7 +160,8 @@ final class ElectionGuard {
     LogPosition senderLast = message.getRequestPreVote().getLast();
     boolean yields =
         ownLast.equals(senderLast)
-            ? getRank(senderNodeId) < getRank(context.nodeId())
+            ? context.environment().isWarmingUp()
+                || getRank(senderNodeId) < getRank(context.nodeId())
             : LogPositions.isAtLeast(senderLast, ownLast);
     campaignAfter(yields ? RaftTimers.ELECTION_TIMEOUT_MILLIS : 0);
     failedNodeId = 0;
@@ -150,7 +184,10 @@ final class ElectionGuard {
         yield canCampaign();
       }
       case REQUEST_VOTE -> rejoin.canVoteFor(message.getRequestVote().getLast());
-      case TIMEOUT_NOW -> canLead();
+      case TIMEOUT_NOW -> {
+        deputyNodeId = 0;
+        yield acceptsTransfer();
+      }
       default -> true;
     };
   }

@@ -31,6 +31,9 @@ final class FollowerSupervisor {
   /** The log is retained for a follower that has responded within this time. */
   private static final long RETENTION_TIMEOUT_MILLIS = 10_000;
 
+  /** A transfer takes about as long as a term's first commit, which between regions is too long. */
+  private static final long MAX_QUICK_COMMIT_MILLIS = 25;
+
   private final ReplicaContext context;
   private final BackgroundQueue background;
   private final ReplicaLog log;
@@ -40,6 +43,7 @@ final class FollowerSupervisor {
   private final Reconfigurer reconfigurer;
   private final LeaderPlacer leaderPlacer;
   private final int term;
+  private final long electedMillis;
   private final Map<Integer, SnapshotSender> snapshotSenders = new TreeMap<>();
   private final Set<Integer> admittingNodeIds = new HashSet<>();
 
@@ -63,6 +67,7 @@ final class FollowerSupervisor {
     this.state = state;
     this.driver = driver;
     term = driver.getLeaderTerm();
+    electedMillis = context.getMonotonicMillis();
     reconfigurer = new Reconfigurer(context, membership, driver);
     leaderPlacer = new LeaderPlacer(context, log, membership, driver);
   }
@@ -165,6 +170,27 @@ final class FollowerSupervisor {
                     follower -> Math.min(follower.getMatchIndex(), earlierCommitIndex)))
         .<CompletableFuture<?>>map(follower -> driver.transferLeadership(follower.getNodeId()))
         .orElse(CompletableFuture.completedFuture(null));
+  }
+
+  /**
+   * Call it when the term's first entry is committed. Otherwise one node would usually get all
+   * groups of a failed leader, because a pause of a follower makes it the standby in all of them.
+   */
+  void transferToDeputy() {
+    int nodeId = driver.getElections().takeDeputyNodeId();
+    boolean isReady =
+        driver.getFollowers().stream()
+            .anyMatch(
+                follower ->
+                    follower.getNodeId() == nodeId
+                        && follower.hasWholeLog()
+                        && follower.isCaughtUp()
+                        && !follower.isWarmingUp());
+    if (isReady
+        && membership.isVoter(nodeId)
+        && context.getMonotonicMillis() - electedMillis <= MAX_QUICK_COMMIT_MILLIS) {
+      var _ = driver.transferLeadership(nodeId);
+    }
   }
 
   void close() {

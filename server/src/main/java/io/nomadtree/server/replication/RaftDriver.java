@@ -463,7 +463,7 @@ final class RaftDriver {
     log.runWhenDurable(
         () -> {
           if (message.getIsVoteGranted()) {
-            elections.postponeCampaign(RaftTimers.ELECTION_TIMEOUT_MILLIS);
+            elections.recordVote();
           }
           if (message.getAppendAck().getIsCaughtUp()) {
             witness.recordAck(message.getTerm(), message.getAppendAck().getLastIndex());

@@ -19,15 +19,23 @@ public final class HeadPreloader {
   /** After such a step it pauses for this multiple of its time. */
   private static final int PAUSE_FACTOR = 7;
 
+  /**
+   * The least pause while the shard is written. Its syncs load the few heads that they need, and
+   * after a failover their backlog needs all cores.
+   */
+  private static final long BUSY_PAUSE_MILLIS = 200;
+
   private record Step(OptionalLong nextKey, long millis) {}
 
   private final Leadership leadership;
+  private long recordCount;
 
   public HeadPreloader(Leadership leadership) {
     this.leadership = leadership;
   }
 
   public void start() {
+    recordCount = countRecords();
     continueFrom(leadership.getRange().firstKey());
   }
 
@@ -51,6 +59,13 @@ public final class HeadPreloader {
 
   private void finishStep(Step step) {
     long pauseMillis = step.millis > MAX_QUICK_STEP_MILLIS ? PAUSE_FACTOR * step.millis : 0;
-    step.nextKey.ifPresent(key -> leadership.schedule(() -> continueFrom(key), pauseMillis));
+    long previousCount = recordCount;
+    recordCount = countRecords();
+    long delayMillis = Math.max(pauseMillis, recordCount == previousCount ? 0 : BUSY_PAUSE_MILLIS);
+    step.nextKey.ifPresent(key -> leadership.schedule(() -> continueFrom(key), delayMillis));
+  }
+
+  private long countRecords() {
+    return leadership.getState().getTree().getDirtyPartitions().getAdditionCount();
   }
 }

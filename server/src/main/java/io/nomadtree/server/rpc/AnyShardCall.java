@@ -6,15 +6,18 @@ import io.nomadtree.server.proto.ShardResponse;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
- * A read that any shard can answer. It asks one shard, and a growing number of others while none
- * has answered, so a slow shard does not make every node ask every shard. Used once.
+ * A read that any shard can answer. It asks one shard, and three more if that is slow. It asks
+ * growing numbers of others only while none of those four has a leader, because a cluster that is
+ * slow from overload must not get further calls. Used once.
  */
 public final class AnyShardCall {
   private static final long WAVE_DELAY_MILLIS = 100;
+  private static final int HEDGED_SHARD_COUNT = 4;
   private static final int GROWTH_FACTOR = 8;
 
   public record Answer(int shardId, ShardResponse response) {}
@@ -22,7 +25,7 @@ public final class AnyShardCall {
   private final ShardRouter router;
   private final ShardRequest request;
   private final List<ShardMap.Shard> shards;
-  private final AtomicInteger remainingCount;
+  private final Set<Integer> failedShardIds = ConcurrentHashMap.newKeySet();
   private final CompletableFuture<Answer> result = new CompletableFuture<>();
 
   private AnyShardCall(ShardRouter router, int firstShardId, ShardRequest request) {
@@ -31,7 +34,6 @@ public final class AnyShardCall {
     ShardMap map = router.getShardMap();
     shards = new ArrayList<>(map.shards());
     Collections.rotate(shards, -shards.indexOf(map.getShard(firstShardId)));
-    remainingCount = new AtomicInteger(shards.size());
   }
 
   /** Yields the first answer, or fails with the last error once all shards have failed. */
@@ -42,30 +44,43 @@ public final class AnyShardCall {
     return call.result;
   }
 
-  private void sendWave(int firstIndex, int count) {
-    int endIndex = Math.min(shards.size(), firstIndex + count);
+  private void sendWave(int firstIndex, int endIndex) {
     for (ShardMap.Shard shard : shards.subList(firstIndex, endIndex)) {
       Futures.onComplete(
           router.callOwner(shard.range().firstKey(), request.toBuilder()),
           Runnable::run,
           response -> result.complete(new Answer(shard.id(), response)),
-          this::recordFailure);
+          error -> recordFailure(shard, error));
     }
     if (endIndex < shards.size()) {
-      router
-          .getScheduler()
-          .schedule(
-              () -> {
-                if (!result.isDone()) {
-                  sendWave(endIndex, GROWTH_FACTOR * count);
-                }
-              },
-              WAVE_DELAY_MILLIS);
+      scheduleWave(endIndex);
     }
   }
 
-  private void recordFailure(NomadtreeException error) {
-    if (remainingCount.decrementAndGet() == 0) {
+  private void scheduleWave(int askedCount) {
+    router.getScheduler().schedule(() -> continueCall(askedCount), WAVE_DELAY_MILLIS);
+  }
+
+  private void continueCall(int askedCount) {
+    if (result.isDone()) {
+      return;
+    }
+    if (askedCount < HEDGED_SHARD_COUNT) {
+      sendWave(askedCount, Math.min(shards.size(), HEDGED_SHARD_COUNT));
+    } else if (shards.subList(0, HEDGED_SHARD_COUNT).stream().anyMatch(this::canStillAnswer)) {
+      scheduleWave(askedCount);
+    } else {
+      sendWave(askedCount, Math.min(shards.size(), GROWTH_FACTOR * askedCount));
+    }
+  }
+
+  private boolean canStillAnswer(ShardMap.Shard shard) {
+    return !failedShardIds.contains(shard.id()) && router.findLeaderNodeId(shard.id()) != 0;
+  }
+
+  private void recordFailure(ShardMap.Shard shard, NomadtreeException error) {
+    failedShardIds.add(shard.id());
+    if (failedShardIds.size() == shards.size()) {
       result.completeExceptionally(error);
     }
   }

@@ -2,6 +2,7 @@ package io.nomadtree.server.rules;
 
 import com.google.protobuf.ByteString;
 import io.nomadtree.core.NodeId;
+import io.nomadtree.core.codec.Chunks;
 import io.nomadtree.core.rules.RuleTree;
 import io.nomadtree.server.proto.InspectionRequest;
 import io.nomadtree.server.proto.ShardRequest;
@@ -12,7 +13,6 @@ import io.nomadtree.server.proto.SourceQuery;
 import io.nomadtree.server.rpc.Futures;
 import io.nomadtree.server.rpc.ShardMap;
 import io.nomadtree.server.rpc.ShardRouter;
-import io.nomadtree.server.storage.Messages;
 import io.nomadtree.server.tree.Cell;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -48,14 +48,15 @@ public final class SourceCache {
   record Key(NodeId node, String field, long timestamp) {}
 
   private static final class Partition {
-    final Map<String, Map<NodeId, SourceVersion>> versionsByField = new ConcurrentHashMap<>();
+    /** For {@link SourceHistories}. */
+    final Map<String, Map<NodeId, byte[]>> historiesByField = new ConcurrentHashMap<>();
 
     /** It advances only after the entries that changed are removed. */
     volatile long finalThrough;
 
-    @Nullable SourceVersion findVersions(NodeId node, String field) {
-      Map<NodeId, SourceVersion> versions = versionsByField.get(field);
-      return versions == null ? null : versions.get(node);
+    byte @Nullable [] findHistory(NodeId node, String field) {
+      Map<NodeId, byte[]> histories = historiesByField.get(field);
+      return histories == null ? null : histories.get(node);
     }
   }
 
@@ -93,11 +94,11 @@ public final class SourceCache {
 
   RuleTree.@Nullable Source find(NodeId node, String field, long timestamp) {
     Partition partition = partitions.get(node.placementKey());
-    SourceVersion versions =
+    byte[] history =
         partition == null || partition.finalThrough < timestamp
             ? null
-            : partition.findVersions(node, field);
-    return versions == null ? null : versions.findAt(timestamp);
+            : partition.findHistory(node, field);
+    return history == null ? null : SourceHistories.findSource(history, timestamp);
   }
 
   /** Puts the source of each of {@code keys} into {@code results}, which must be thread-safe. */
@@ -174,31 +175,27 @@ public final class SourceCache {
                 .setInspection(InspectionRequest.newBuilder().setSources(query)))
         .thenAccept(
             response -> {
-              Map<Cell, SourceVersion> loaded = new HashMap<>();
+              Map<Cell, byte[]> loaded = new HashMap<>();
               for (int i = 0; i < query.getPartitionsCount(); i++) {
                 SourcePartition answer = response.getInspection().getSources().getPartitions(i);
-                Map<Cell, SourceVersion> versions = new HashMap<>();
+                Map<Cell, byte[]> histories = new HashMap<>();
                 for (ByteString page : answer.getNeighborPagesList()) {
-                  decodeHistories(Messages.parse(SourcePartition.parser(), page), versions);
+                  SourceHistories.addPage(
+                      Chunks.decompress(page.toByteArray(), _ -> {}), histories);
                 }
-                decodeHistories(answer, versions);
-                install(query.getPartitions(i), answer, versions);
-                loaded.putAll(versions);
+                for (SourceHistory history : answer.getHistoriesList()) {
+                  SourceHistories.addHistory(history.toByteArray(), histories);
+                }
+                install(query.getPartitions(i), answer, histories);
+                loaded.putAll(histories);
               }
               for (Key key : keys) {
-                SourceVersion versions =
-                    Objects.requireNonNull(loaded.get(new Cell(key.node, key.field)));
-                results.put(key, Objects.requireNonNull(versions.findAt(key.timestamp)));
+                byte[] history = Objects.requireNonNull(loaded.get(new Cell(key.node, key.field)));
+                results.put(
+                    key,
+                    Objects.requireNonNull(SourceHistories.findSource(history, key.timestamp)));
               }
             });
-  }
-
-  private static void decodeHistories(SourcePartition source, Map<Cell, SourceVersion> versions) {
-    for (SourceHistory history : source.getHistoriesList()) {
-      versions.put(
-          new Cell(NodeId.of(history.getNode()), history.getField()),
-          SourceVersion.decode(history));
-    }
   }
 
   private SourceQuery createQuery(List<Key> keys, long knownPast) {
@@ -213,8 +210,7 @@ public final class SourceCache {
     for (Map.Entry<Cell, List<Long>> entry : timestampsByCell.entrySet()) {
       Cell cell = entry.getKey();
       Partition partition = partitions.get(cell.node().placementKey());
-      boolean isCold =
-          partition == null || partition.findVersions(cell.node(), cell.name()) == null;
+      boolean isCold = partition == null || partition.findHistory(cell.node(), cell.name()) == null;
       queries
           .computeIfAbsent(
               cell.node().placementKey(),
@@ -237,32 +233,32 @@ public final class SourceCache {
   }
 
   private synchronized void install(
-      SourcePartitionQuery query, SourcePartition answer, Map<Cell, SourceVersion> versions) {
+      SourcePartitionQuery query, SourcePartition answer, Map<Cell, byte[]> histories) {
     if (entryCount > MAX_ENTRY_COUNT || byteCount > MAX_BYTES) {
       partitions.clear();
       entryCount = 0;
       byteCount = 0;
     }
-    byteCount += answer.getSerializedSize();
+    byteCount += histories.values().stream().mapToLong(history -> history.length).sum();
     Partition partition = partitions.computeIfAbsent(query.getPlacementKey(), _ -> new Partition());
     if (answer.getFinalThrough() < partition.finalThrough) {
       return;
     }
     if (answer.getFinalThrough() > partition.finalThrough) {
       if (answer.getIsReset() || query.getSince() > partition.finalThrough) {
-        partition.versionsByField.clear();
+        partition.historiesByField.clear();
       }
       for (ByteString node : answer.getChangedNodesList()) {
-        partition.versionsByField.values().forEach(entries -> entries.remove(NodeId.of(node)));
+        partition.historiesByField.values().forEach(entries -> entries.remove(NodeId.of(node)));
       }
       partition.finalThrough = answer.getFinalThrough();
     }
-    versions.forEach(
-        (cell, version) -> {
+    histories.forEach(
+        (cell, history) -> {
           if (partition
-                  .versionsByField
+                  .historiesByField
                   .computeIfAbsent(cell.name(), _ -> new ConcurrentHashMap<>())
-                  .put(cell.node(), version)
+                  .put(cell.node(), history)
               == null) {
             entryCount++;
           }

@@ -2,6 +2,7 @@ package io.nomadtree.server.rules;
 
 import com.google.protobuf.ByteString;
 import io.nomadtree.core.NodeId;
+import io.nomadtree.core.codec.Chunks;
 import io.nomadtree.server.proto.ShardCounters;
 import io.nomadtree.server.proto.SourceAnswer;
 import io.nomadtree.server.proto.SourceHistory;
@@ -80,7 +81,7 @@ public final class SourceReader {
                 long pending = admission.getLowestPendingTimestamp(partition.getPlacementKey());
                 answer.addPartitions(
                     readPartition(
-                        leadership.getState(),
+                        leadership,
                         pages,
                         partition,
                         Math.clamp(pending - 1, minimum, preferred),
@@ -93,11 +94,12 @@ public final class SourceReader {
 
   /** Reads again if pruning can have removed a version meanwhile. */
   private static SourcePartition readPartition(
-      ShardState state,
+      Leadership leadership,
       SourcePageCache pages,
       SourcePartitionQuery query,
       long finalThrough,
       AtomicLong answerBytes) {
+    ShardState state = leadership.getState();
     while (true) {
       long horizon = state.getCounters().getHorizon();
       if (finalThrough < horizon) {
@@ -110,7 +112,8 @@ public final class SourceReader {
                 .read(
                     query,
                     pages,
-                    state.getTree().getChangeFilter().getWriteBound(query.getPlacementKey()));
+                    state.getTree().getChangeFilter().getWriteBound(query.getPlacementKey()),
+                    leadership.getEnvironment().getMonotonicMillis());
         if (state.getCounters().getHorizon() == horizon) {
           return partition;
         }
@@ -118,7 +121,8 @@ public final class SourceReader {
     }
   }
 
-  private SourcePartition read(SourcePartitionQuery query, SourcePageCache pages, long writeBound) {
+  private SourcePartition read(
+      SourcePartitionQuery query, SourcePageCache pages, long writeBound, long nowMillis) {
     SourcePartition.Builder partition = SourcePartition.newBuilder().setFinalThrough(finalThrough);
     Set<NodeId> changed =
         query.getSince() == 0 || query.getSince() < horizon
@@ -159,11 +163,15 @@ public final class SourceReader {
       }
     }
     for (Cell first : pageStarts) {
-      if (prefetchedBytes < MAX_PREFETCHED_BYTES) {
-        ByteString page = pages.getPage(first, finalThrough, writeBound, () -> readPage(first));
+      ByteString page =
+          prefetchedBytes < MAX_PREFETCHED_BYTES
+              ? pages.findPage(first, finalThrough, writeBound, nowMillis, () -> readPage(first))
+              : null;
+      if (page != null) {
         partition.addNeighborPages(page);
-        prefetchedBytes += page.size();
-        CommitLimit.FACTS.checkSize(answerBytes.addAndGet(page.size()));
+        long contentBytes = Chunks.getContentBytes(page);
+        prefetchedBytes += contentBytes;
+        CommitLimit.FACTS.checkSize(answerBytes.addAndGet(contentBytes));
       }
     }
     return partition.build();
@@ -181,7 +189,7 @@ public final class SourceReader {
         byteCount += history.getSerializedSize();
       }
     }
-    return page.build().toByteString();
+    return Chunks.compress(page.build().toByteArray());
   }
 
   /** Covers the time since the field's last few versions, and each of {@code timestamps}. */

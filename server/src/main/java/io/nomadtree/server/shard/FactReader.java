@@ -262,8 +262,11 @@ final class FactReader {
         stack.pop();
         continue;
       }
-      NodeId child = stack.element().children.next().child();
-      if (child.placementKey() == root.placementKey()) {
+      Edge edge = stack.element().children.next();
+      NodeId child = edge.child();
+      if (!edge.isPresent()) {
+        subtree.setHasRemovedChild(true);
+      } else if (child.placementKey() == root.placementKey()) {
         stack.push(visitSubtreeNode(child, query.getSince(), subtree));
       } else {
         subtree.addLinkedChildren(child.toBytes());
@@ -279,8 +282,9 @@ final class FactReader {
   private Visit visitSubtreeNode(NodeId node, long since, SubtreeFact.Builder subtree) {
     Header header = reader.getHistory(node).getLatest();
     Set<String> changedFields = readFields(node, header, since);
+    long from = since == 0 ? NodeHistory.LATEST : since;
     Iterator<Edge> children =
-        reader.getEdges().iterate(node, NodeHistory.LATEST, NodeHistory.LATEST, EdgeReader.START);
+        reader.getEdges().iterate(node, from, NodeHistory.LATEST, EdgeReader.START);
     List<ReferenceWrite> references = reader.readReferences(node, since);
     subtree.addAllReferences(references);
     if (header.writer().timestamp() > since || !changedFields.isEmpty() || !references.isEmpty()) {

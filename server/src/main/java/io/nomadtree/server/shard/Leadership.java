@@ -30,6 +30,11 @@ public final class Leadership implements Scheduler {
   /** The entry usually arrives with the offer, and needs only the follower's fsync. */
   private static final long WITNESS_TIMEOUT_MILLIS = 150;
 
+  /** See {@link #confirmRecentMajority}. A shard with 20 log rounds a second needs no others. */
+  private static final long RECENT_MAJORITY_MILLIS = 50;
+
+  private static final int RECENT_MAJORITY_ROUND_COUNT = 4;
+
   private final int shardId;
   private final long term;
   private final ShardState state;
@@ -46,6 +51,7 @@ public final class Leadership implements Scheduler {
 
   private final LogLatency logLatency = new LogLatency();
   private boolean isSamplingLatency;
+  private volatile long lastMajorityMillis = Long.MIN_VALUE;
   private long clock;
   private boolean isClosed;
   private CompletableFuture<Void> lastTimestampedAppend = CompletableFuture.completedFuture(null);
@@ -181,7 +187,8 @@ public final class Leadership implements Scheduler {
           applied.thenRun(
               () -> {
                 isSamplingLatency = false;
-                logLatency.addSample(environment.getMonotonicMillis() - startMillis);
+                lastMajorityMillis = environment.getMonotonicMillis();
+                logLatency.addSample(lastMajorityMillis - startMillis);
               });
     }
     return applied;
@@ -229,6 +236,22 @@ public final class Leadership implements Scheduler {
     return lastOfferedAppend.isDone()
         ? confirmed
         : CompletableFuture.allOf(confirmed, lastOfferedAppend);
+  }
+
+  /**
+   * Completes at once if a majority has just logged an entry, and otherwise once one has confirmed
+   * the term. It proves nothing, but the next entry is then likely to commit. It never completes if
+   * the term ends first. Thread-safe.
+   */
+  public CompletableFuture<Void> confirmRecentMajority() {
+    long maxAgeMillis =
+        logLatency.scaleTimeout(RECENT_MAJORITY_MILLIS, RECENT_MAJORITY_ROUND_COUNT);
+    if (lastMajorityMillis >= environment.getMonotonicMillis() - maxAgeMillis) {
+      return CompletableFuture.completedFuture(null);
+    }
+    CompletableFuture<Void> confirmed = new CompletableFuture<>();
+    execute(() -> whenDone(log.confirmLeadership(term), () -> confirmed.complete(null)));
+    return confirmed;
   }
 
   /** Runs {@code task} on the scheduler unless the term has ended by then. Thread-safe. */

@@ -4,6 +4,7 @@ import io.nomadtree.server.proto.AttemptKey;
 import io.nomadtree.server.replication.CommitWitness;
 import io.nomadtree.server.tree.NodeHistory;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 
 /** An attempt that holds locks on this shard. Confined to the shard's scheduler. */
 final class LockHolder {
+  /** {@code admitted} completes once the attempt cannot change the snapshot at the timestamp. */
+  record WaitingRead(long timestamp, CompletableFuture<Void> admitted) {}
+
   final AttemptKey attempt;
 
   /** Issued with the first lock. No transaction of the attempt gets a lower timestamp. */
@@ -20,11 +24,8 @@ final class LockHolder {
   final long grantedMillis;
   final List<LockEntry> locks = new ArrayList<>();
 
-  /**
-   * By read number. The release completes them. It can take hours, so a read that times out removes
-   * its own.
-   */
-  final Map<Long, CompletableFuture<Void>> waitingReads = new LinkedHashMap<>();
+  /** By read number. The release can take hours, so a read that times out removes its own. */
+  final Map<Long, WaitingRead> waitingReads = new LinkedHashMap<>();
 
   PartitionSet writtenPartitions = PartitionSet.EMPTY;
 
@@ -32,10 +33,11 @@ final class LockHolder {
   int confirmedRound;
 
   /**
-   * The attempt commits above it. Until the first answer it is LATEST, because that answer's
-   * proposal will exceed each read that has arrived by then.
+   * The attempt commits at or above it. It is LATEST while this shard's clock has yet to bound the
+   * attempt, which then exceeds each read that has arrived: until the first answer, or, if this
+   * leader is the coordinator, while the attempt has no timestamps.
    */
-  long lowestProposal = NodeHistory.LATEST;
+  long lowestTimestamp = NodeHistory.LATEST;
 
   /** Completes once {@link #confirmedRound} includes each round that has been answered. */
   CompletableFuture<?> confirmation = CompletableFuture.completedFuture(null);
@@ -46,10 +48,28 @@ final class LockHolder {
   boolean hasExclusivePartition;
   boolean isFinishing;
   boolean isResolving;
+  boolean isPushScheduled;
 
   LockHolder(AttemptKey attempt, long token, long grantedMillis) {
     this.attempt = attempt;
     this.token = token;
     this.grantedMillis = grantedMillis;
+  }
+
+  /** Returns 0 if no read waits. */
+  long getHighestReadTimestamp() {
+    return waitingReads.values().stream().mapToLong(WaitingRead::timestamp).max().orElse(0);
+  }
+
+  /** Sets {@link #lowestTimestamp}, and admits the waiting reads below it. */
+  void setLowestTimestamp(long timestamp) {
+    lowestTimestamp = timestamp;
+    for (Iterator<WaitingRead> reads = waitingReads.values().iterator(); reads.hasNext(); ) {
+      WaitingRead read = reads.next();
+      if (read.timestamp < timestamp) {
+        reads.remove();
+        read.admitted.complete(null);
+      }
+    }
   }
 }

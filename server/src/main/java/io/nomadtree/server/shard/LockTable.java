@@ -139,7 +139,7 @@ final class LockTable {
       }
     }
 
-    holder.waitingReads.values().forEach(read -> read.complete(null));
+    holder.setLowestTimestamp(NodeHistory.LATEST);
     serveWaiters();
   }
 

@@ -6,7 +6,6 @@ import io.nomadtree.server.proto.PrepareRequest;
 import io.nomadtree.server.proto.PrepareResponse;
 import io.nomadtree.server.proto.PreparedRound;
 import io.nomadtree.server.proto.ShardEntry;
-import io.nomadtree.server.proto.ShardRequest;
 import io.nomadtree.server.replication.proto.LogPosition;
 import io.nomadtree.server.rpc.Futures;
 import io.nomadtree.server.rpc.KeyRange;
@@ -25,22 +24,18 @@ import java.util.concurrent.CompletableFuture;
  * the same log in the same term, or not at all.
  */
 public final class Participant {
-  private static final long RESOLVE_INTERVAL_MILLIS = 250;
-
-  /** In log rounds: twice the age of a usual attempt. */
-  private static final int RESOLVE_ROUND_COUNT = 8;
-
   private final Leadership leadership;
   private final ShardRouter router;
   private final LockTable lockTable;
   private final PositionLeases leases;
-  private boolean isResolveScheduled;
+  private final AttemptResolver resolver;
 
   public Participant(Leadership leadership, ShardRouter router) {
     this.leadership = leadership;
     this.router = router;
     lockTable = new LockTable(leadership);
     leases = new PositionLeases(leadership, lockTable);
+    resolver = new AttemptResolver(leadership, router, lockTable, this::abortAttempt);
     for (List<PreparedRound> rounds : leadership.getState().getPreparedAttempts()) {
       for (PreparedRound round : rounds) {
         LockHolder holder =
@@ -48,14 +43,14 @@ public final class Participant {
                 round.getAttempt(), PackedLocks.decode(round.getLocks()), round::getToken);
         holder.confirmedRound = Math.max(holder.confirmedRound, round.getRound());
         // An earlier leader can have answered.
-        holder.lowestProposal = holder.token;
+        holder.lowestTimestamp = holder.token;
         leadership.observe(round.getToken());
       }
     }
     // These are as old as the election, and their coordinators can have failed with the last
     // leader.
-    List.copyOf(lockTable.getHolders()).forEach(this::resolve);
-    scheduleResolve();
+    List.copyOf(lockTable.getHolders()).forEach(resolver::resolveAttempt);
+    resolver.schedulePoll();
   }
 
   public boolean holdsLocks(AttemptKey attempt) {
@@ -69,6 +64,10 @@ public final class Participant {
 
   PositionLeases getLeases() {
     return leases;
+  }
+
+  AttemptResolver getResolver() {
+    return resolver;
   }
 
   LockTable getLockTable() {
@@ -108,12 +107,12 @@ public final class Participant {
     if (holder == null
         || holder.isFinishing
         || holder.confirmedRound < request.getRound() - (takesLocks ? 1 : 0)) {
-      scheduleResolve();
+      resolver.schedulePoll();
       result.completeExceptionally(
           Futures.createUnavailable("attempt is not prepared on this replica"));
       return;
     }
-    if (request.getWitnessNodeId() != 0 && holder.lowestProposal == NodeHistory.LATEST) {
+    if (request.getWitnessNodeId() != 0 && holder.lowestTimestamp == NodeHistory.LATEST) {
       holder.witness = router.findWitness(holder.attempt.getShardId());
     }
     boolean needsParents = request.getQuery().getNeedsParents();
@@ -175,7 +174,7 @@ public final class Participant {
       holder.confirmation = confirmation;
       leadership.offerToWitness(applied, request.getWitnessNodeId(), logged::complete);
     }
-    scheduleResolve();
+    resolver.schedulePoll();
     return logged;
   }
 
@@ -199,7 +198,9 @@ public final class Participant {
     leases.addRunningLeases(holder, response);
     // It exceeds every commit that the facts name, and every lease that has ended.
     long proposal = leadership.issueTimestamp();
-    holder.lowestProposal = Math.min(holder.lowestProposal, proposal);
+    if (holder.lowestTimestamp == NodeHistory.LATEST && !isCoordinatedHere(holder)) {
+      holder.lowestTimestamp = proposal;
+    }
     return response.setProposal(proposal).build();
   }
 
@@ -234,6 +235,18 @@ public final class Participant {
         leadership.getExecutor());
   }
 
+  private void abortAttempt(AttemptKey attempt) {
+    var _ = finish(Finish.newBuilder().setAttempt(attempt).build());
+  }
+
+  /** Records the first timestamp of an attempt that this leader coordinates, or LATEST for none. */
+  public void setLocalTimestamp(AttemptKey attempt, long timestamp) {
+    LockHolder holder = lockTable.getHolder(attempt);
+    if (holder != null) {
+      holder.setLowestTimestamp(timestamp);
+    }
+  }
+
   /** Releases the locks of an attempt that this leader coordinates. */
   public void releaseLocal(AttemptKey attempt) {
     leadership.endAttempt(attempt);
@@ -246,44 +259,5 @@ public final class Participant {
 
   private boolean isCoordinatedHere(LockHolder holder) {
     return holder.attempt.getShardId() == leadership.getShardId();
-  }
-
-  private void scheduleResolve() {
-    if (!isResolveScheduled && !lockTable.getHolders().isEmpty()) {
-      isResolveScheduled = true;
-      leadership.schedule(this::resolveOldAttempts, RESOLVE_INTERVAL_MILLIS);
-    }
-  }
-
-  /** Asks the coordinators about attempts whose abort may have been lost. */
-  private void resolveOldAttempts() {
-    long oldBeforeMillis =
-        leadership.getEnvironment().getMonotonicMillis()
-            - leadership.getLogLatency().scaleTimeout(RESOLVE_INTERVAL_MILLIS, RESOLVE_ROUND_COUNT);
-    for (LockHolder holder : List.copyOf(lockTable.getHolders())) {
-      if (holder.grantedMillis <= oldBeforeMillis
-          && !holder.isFinishing
-          && !holder.isResolving
-          && !isCoordinatedHere(holder)) {
-        resolve(holder);
-      }
-    }
-    isResolveScheduled = false;
-    scheduleResolve();
-  }
-
-  private void resolve(LockHolder holder) {
-    holder.isResolving = true;
-    Futures.onComplete(
-        router.call(
-            holder.attempt.getShardId(), ShardRequest.newBuilder().setResolve(holder.attempt)),
-        leadership.getExecutor(),
-        response -> {
-          holder.isResolving = false;
-          if (response.getIsAborted() && !holder.isFinishing) {
-            var _ = finish(Finish.newBuilder().setAttempt(holder.attempt).build());
-          }
-        },
-        _ -> holder.isResolving = false);
   }
 }

@@ -6,6 +6,7 @@ import io.nomadtree.server.proto.ShardEntry;
 import io.nomadtree.server.rpc.Futures;
 import io.nomadtree.server.rpc.ShardRouter;
 import io.nomadtree.server.runtime.Scheduler;
+import io.nomadtree.server.runtime.StageEvent;
 import io.nomadtree.server.time.ClusterTime;
 import io.nomadtree.server.tree.NodeHistory;
 import java.util.ArrayList;
@@ -16,9 +17,9 @@ import java.util.function.Predicate;
 
 /**
  * Decides when a snapshot at a timestamp is final on this shard. That takes a durable promise that
- * all later proposals are higher, and the end of the prepared attempts that could still commit
- * below it in the partitions that are read. A deposed leader is safe too: its successors start
- * above the logged ceiling. Confined to the shard's scheduler.
+ * all later proposals are higher, and that each prepared attempt in the partitions that are read
+ * has ended or commits above it. A deposed leader is safe too: its successors start above the
+ * logged ceiling. Confined to the shard's scheduler.
  */
 public final class ReadGate {
   /**
@@ -32,7 +33,7 @@ public final class ReadGate {
 
   private static final long WAIT_TIMEOUT_MILLIS = 3000;
 
-  private record Blocker(long lowestProposal, PartitionSet partitions) {}
+  private record Blocker(long lowestTimestamp, PartitionSet partitions) {}
 
   /** The permission to read at one timestamp. Immutable and thread-safe. */
   public static final class Admission {
@@ -56,7 +57,7 @@ public final class ReadGate {
       long lowest = NodeHistory.LATEST;
       for (Blocker blocker : blockers) {
         if (blocker.partitions.contains(placementKey)) {
-          lowest = Math.min(lowest, blocker.lowestProposal);
+          lowest = Math.min(lowest, blocker.lowestTimestamp);
         }
       }
       return lowest;
@@ -65,6 +66,7 @@ public final class ReadGate {
 
   private final Leadership leadership;
   private final LockTable lockTable;
+  private final AttemptResolver resolver;
   private final ReadLeases leases;
   private long readCount;
   private long requestedCeiling;
@@ -73,6 +75,7 @@ public final class ReadGate {
   public ReadGate(Leadership leadership, Participant participant, ShardRouter router) {
     this.leadership = leadership;
     lockTable = participant.getLockTable();
+    resolver = participant.getResolver();
     leases = new ReadLeases(leadership, router);
   }
 
@@ -117,13 +120,14 @@ public final class ReadGate {
     long readNumber = readCount++;
     List<LockHolder> awaitedHolders = new ArrayList<>(0);
     for (LockHolder holder : lockTable.getHolders()) {
-      if (holder.lowestProposal <= timestamp && overlapsRead.test(holder)) {
-        CompletableFuture<Void> released = new CompletableFuture<>();
-        holder.waitingReads.put(readNumber, released);
+      if (holder.lowestTimestamp <= timestamp && overlapsRead.test(holder)) {
+        CompletableFuture<Void> admitted = new CompletableFuture<>();
+        holder.waitingReads.put(readNumber, new LockHolder.WaitingRead(timestamp, admitted));
         awaitedHolders.add(holder);
-        conditions.add(released);
+        conditions.add(admitted);
       }
     }
+    awaitedHolders.forEach(resolver::schedulePush);
     if (conditions.isEmpty()) {
       return CompletableFuture.completedFuture(
           new Admission(sortedPartitions, getBlockers(timestamp)));
@@ -144,7 +148,7 @@ public final class ReadGate {
           timer.cancel();
           result.complete(new Admission(sortedPartitions, getBlockers(timestamp)));
         });
-    return result;
+    return StageEvent.start("gate", leadership.getShardId()).finishWith(result);
   }
 
   /** The leads of successive leaders must not add up, so they are measured from the time. */
@@ -192,8 +196,8 @@ public final class ReadGate {
   private List<Blocker> getBlockers(long timestamp) {
     List<Blocker> blockers = new ArrayList<>();
     for (LockHolder holder : lockTable.getHolders()) {
-      if (holder.lowestProposal <= timestamp && !holder.writtenPartitions.isEmpty()) {
-        blockers.add(new Blocker(holder.lowestProposal, holder.writtenPartitions));
+      if (holder.lowestTimestamp <= timestamp && !holder.writtenPartitions.isEmpty()) {
+        blockers.add(new Blocker(holder.lowestTimestamp, holder.writtenPartitions));
       }
     }
     return blockers;

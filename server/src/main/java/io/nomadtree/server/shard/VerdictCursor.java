@@ -62,6 +62,7 @@ public final class VerdictCursor implements AutoCloseable {
   private final long completeThrough;
 
   private final RangeCursor cursor;
+  private int usedEntryCount;
 
   /** Opens a cursor on the verdicts above {@code afterTimestamp} in the index at {@code prefix}. */
   public VerdictCursor(KeyValueStore store, byte[] prefix, long afterTimestamp) {
@@ -112,6 +113,11 @@ public final class VerdictCursor implements AutoCloseable {
     return next == null ? null : Objects.requireNonNull(next.encoded);
   }
 
+  /** Returns how many entries of the index have contributed transactions so far. */
+  public int getUsedEntryCount() {
+    return usedEntryCount;
+  }
+
   private @Nullable Item pollItem() {
     // Only a restored chunk can overlap the pending ones.
     while ((pending.isEmpty() || pending.element().timestamp <= restoredThrough)
@@ -122,6 +128,7 @@ public final class VerdictCursor implements AutoCloseable {
           item ->
               item.timestamp <= afterTimestamp
                   || (item.timestamp > completeThrough && isReplaced(item.parse().getVerdict())));
+      usedEntryCount += items.isEmpty() ? 0 : 1;
       items.addAll(pending);
       items.sort(null);
       pending.clear();

@@ -6,17 +6,20 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.Arrays;
+import org.rocksdb.DirectSlice;
 import org.rocksdb.EnvOptions;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.SstFileWriter;
 
 /** Writes a {@link WriteBuffer} as a file that RocksDB can ingest. */
-final class SortedFileWriter {
+final class SortedFileWriter implements AutoCloseable {
   private static final int PREFETCH_COUNT = 256;
 
   private final ByteBuffer key = ByteBuffer.allocateDirect(1 << 10);
   private final ByteBuffer value = ByteBuffer.allocateDirect(64 << 10);
+  private final DirectSlice keySlice = new DirectSlice(key, 0);
+  private final DirectSlice valueSlice = new DirectSlice(value, 0);
 
   /** Keeps the compiler from removing the loads of {@link #prefetch}. */
   @SuppressWarnings("UnusedVariable")
@@ -24,13 +27,20 @@ final class SortedFileWriter {
 
   private SortedFileWriter() {}
 
+  @Override
+  public void close() {
+    keySlice.close();
+    valueSlice.close();
+  }
+
   /** Writes the newest record of each key, durably. {@code buffer} is frozen and not empty. */
   static void write(WriteBuffer buffer, Path file, Options options)
       throws RocksDBException, IOException {
     try (EnvOptions fileOptions = new EnvOptions().setBytesPerSync(options.bytesPerSync());
-        SstFileWriter output = new SstFileWriter(fileOptions.setAllowFallocate(false), options)) {
+        SstFileWriter output = new SstFileWriter(fileOptions.setAllowFallocate(false), options);
+        SortedFileWriter writer = new SortedFileWriter()) {
       output.open(file.toString());
-      new SortedFileWriter().writeRecords(buffer, output);
+      writer.writeRecords(buffer, output);
       output.finish();
     }
     // The writer evicts its file from the page cache, and its Java API cannot turn that off.
@@ -92,8 +102,10 @@ final class SortedFileWriter {
       output.delete(arena.copyKey(address));
     } else if (arena.getKeyLength(address) <= key.capacity()
         && arena.getValueLength(address) <= value.capacity()) {
-      // Unlike arrays, direct buffers cross JNI without an allocation.
-      output.put(arena.copyKey(address, key), arena.copyValue(address, value));
+      // JNI copies an array, and checks the class of a direct buffer in each access.
+      keySlice.setLength(arena.copyKey(address, key).limit());
+      valueSlice.setLength(arena.copyValue(address, value).limit());
+      output.put(keySlice, valueSlice);
     } else {
       output.put(arena.copyKey(address), arena.copyValue(address));
     }

@@ -35,6 +35,8 @@ import io.nomadtree.server.download.ClusterClock;
 import io.nomadtree.server.download.LatestRead;
 import io.nomadtree.server.download.PageCache;
 import io.nomadtree.server.download.ReadServices;
+import io.nomadtree.server.download.ScanBatcher;
+import io.nomadtree.server.download.ScanPool;
 import io.nomadtree.server.download.SnapshotRead;
 import io.nomadtree.server.download.StepCache;
 import io.nomadtree.server.download.TokenSigner;
@@ -84,6 +86,7 @@ public final class NodeCore implements NodeService {
   private final ArchiveSettings archive;
   private final ArchiveGate archiveGate;
   private final Notices notices;
+  private final WarmUpGate warmUpGate = new WarmUpGate(this::isColdFollower);
 
   /** Starts this node's replicas. */
   public NodeCore(NodeResources node, byte[] clusterKey, NodeSettings settings) {
@@ -103,6 +106,7 @@ public final class NodeCore implements NodeService {
             router,
             new ClusterClock(router, environment, time),
             new TokenSigner(clusterKey),
+            new ScanBatcher(router),
             pages,
             new ValueCache(downloadCacheBytes / 4),
             environment.getCommitPool(),
@@ -147,6 +151,7 @@ public final class NodeCore implements NodeService {
             new MemoryBudget("reads of shards", settings.evaluationBytes() / 2),
             new MemoryBudget("uploads to the archive", settings.evaluationBytes() / 2),
             steps,
+            new ScanPool(environment.getBulkPool(), environment.getBulkThreadCount()),
             services.values(),
             new TreeCaches(
                 settings.cacheBytes() - downloadCacheBytes,
@@ -186,6 +191,11 @@ public final class NodeCore implements NodeService {
         router.getShardMap().shards().stream()
             .filter(shard -> shard.nodeIds().contains(nodeId))
             .count();
+  }
+
+  private boolean isColdFollower() {
+    return environment.isWarmingUp()
+        && topology.describeReplicas().stream().noneMatch(ReplicaStatus::getServing);
   }
 
   private String findHomeAddress(long homeKey) {
@@ -255,7 +265,11 @@ public final class NodeCore implements NodeService {
 
   @Override
   public CompletableFuture<Void> sync(Principal principal, SyncInput input, FrameSink sink) {
-    return start(() -> Sync.run(syncResources, principal, input, sink));
+    return start(
+        () -> {
+          warmUpGate.checkSubject(principal.subject());
+          return Sync.run(syncResources, principal, input, sink);
+        });
   }
 
   @Override

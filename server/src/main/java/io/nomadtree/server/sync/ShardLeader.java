@@ -16,8 +16,10 @@ import io.nomadtree.server.commit.Coordinator;
 import io.nomadtree.server.commit.DecisionListeners;
 import io.nomadtree.server.commit.EvaluationMemory;
 import io.nomadtree.server.commit.TransactionFinder;
+import io.nomadtree.server.commit.VerdictFence;
 import io.nomadtree.server.download.ClusterClock;
 import io.nomadtree.server.download.ErasedNames;
+import io.nomadtree.server.download.ScanPool;
 import io.nomadtree.server.download.ScanService;
 import io.nomadtree.server.download.StepCache;
 import io.nomadtree.server.download.ValueCache;
@@ -79,6 +81,7 @@ final class ShardLeader {
       MemoryBudget readMemory,
       MemoryBudget archiveMemory,
       StepCache stepCache,
+      ScanPool scanPool,
       ValueCache values,
       TreeCaches treeCaches,
       ChunkCache feedChunks,
@@ -134,11 +137,11 @@ final class ShardLeader {
         StoredOverride.isUnfinished(leadership.getState().getStore(), leadership.getTerm());
     StoredOverride.logDetachedSubtrees(leadership);
     backups = new BackupService(leadership, gate, shared.isRestoreTarget, shared.archive.store());
+    VerdictFence fence = new VerdictFence(leadership, gate, coordinator);
     archiver =
         new ShardArchiver(
             leadership,
-            gate,
-            coordinator,
+            fence,
             router,
             shared.archive,
             shared.archiveMemory,
@@ -148,7 +151,7 @@ final class ShardLeader {
         new InspectionService(
             leadership,
             gate,
-            coordinator,
+            fence,
             router,
             readMemory,
             retryLinks,
@@ -171,7 +174,11 @@ final class ShardLeader {
             backups::awaitsRestore);
     scans =
         new ScanService(
-            leadership, gate, shared.stepCache, new ErasedNames(erasures::findLastNameErasure));
+            leadership,
+            gate,
+            shared.stepCache,
+            shared.scanPool,
+            new ErasedNames(erasures::findLastNameErasure));
     if (!backups.awaitsRestore()) {
       new HeadPreloader(leadership).start();
     }
@@ -373,10 +380,7 @@ final class ShardLeader {
                   ? participant.finishOffered(request.getFinish(), request.getOfferedDecision())
                   : participant.finish(request.getFinish()))
               .thenApply(_ -> EMPTY);
-      case RESOLVE ->
-          coordinator
-              .isAborted(request.getResolve())
-              .thenApply(isAborted -> response.setIsAborted(isAborted).build());
+      case RESOLVE -> coordinator.resolveAttempt(request.getResolve(), request.getReadTimestamp());
       case PROBE ->
           leadership
               .confirm()

@@ -19,6 +19,10 @@ import java.util.concurrent.CompletableFuture;
  * @param request has a positive {@code max_record_count}
  */
 record TransactionSearch(BudgetedCalls calls, FindTransactionsRequest request) {
+  /** The transactions of one upload are adjacent, so a shard often has many more than its share. */
+  private static final int SPARE_KEY_COUNT = 20;
+
+  private static final int SHARE_FACTOR = 3;
 
   static CompletableFuture<FindTransactionsResponse> findPage(
       BudgetedCalls strictCalls, FindTransactionsRequest request) {
@@ -42,22 +46,33 @@ record TransactionSearch(BudgetedCalls calls, FindTransactionsRequest request) {
         .thenApply(ShardResponse::getFind);
   }
 
+  /** A shard reads a transaction for each key, so at first it lists only about its share. */
   private CompletableFuture<FindTransactionsResponse> findOnAllShards(ShardMap map) {
-    int keyCount = PageSelection.limitKeyCount(request.getMaxRecordCount(), map);
+    int maxKeyCount = PageSelection.limitKeyCount(request.getMaxRecordCount(), map);
+    long shareCount =
+        SPARE_KEY_COUNT + (long) SHARE_FACTOR * request.getMaxRecordCount() / map.shards().size();
+    return selectPage(map, (int) Math.min(shareCount, maxKeyCount))
+        .thenCompose(
+            selection ->
+                selection.needsMoreKeys() && shareCount < maxKeyCount
+                    ? selectPage(map, maxKeyCount)
+                    : CompletableFuture.completedFuture(selection))
+        .thenCompose(selection -> loadPage(map, selection));
+  }
+
+  private CompletableFuture<PageSelection> selectPage(ShardMap map, int keyCount) {
     ShardRequest.Builder listing =
         ShardRequest.newBuilder()
             .setFind(request.toBuilder().setMaxRecordCount(keyCount))
             .setFindDetail(FindDetail.KEYS);
     return PageSelection.listKeys(calls, map.shards(), listing, keyCount)
-        .thenCompose(
+        .thenApply(
             responses ->
-                loadPage(
-                    map,
-                    new PageSelection(
-                        responses.stream().map(ShardResponse::getTransactionKeys).toList(),
-                        request.getNewestFirst(),
-                        request.getMaxRecordCount(),
-                        TransactionFinder.MAX_PAGE_BYTES)));
+                new PageSelection(
+                    responses.stream().map(ShardResponse::getTransactionKeys).toList(),
+                    request.getNewestFirst(),
+                    request.getMaxRecordCount(),
+                    TransactionFinder.MAX_PAGE_BYTES));
   }
 
   private CompletableFuture<FindTransactionsResponse> loadPage(

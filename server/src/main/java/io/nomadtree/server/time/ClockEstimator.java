@@ -22,7 +22,16 @@ final class ClockEstimator {
   static final long STEP_DELAY_MILLIS = 1000;
 
   /** A wall clock minus this process's monotonic clock, as far as the round trip bounds it. */
-  record Reading(long requestMillis, long minOffsetMillis, long maxOffsetMillis) {}
+  record Reading(long requestMillis, long minOffsetMillis, long maxOffsetMillis) {
+    /**
+     * Returns the least that the offset differs in {@code other}, which is 0 or less if they
+     * overlap.
+     */
+    long measureDistanceMillis(Reading other) {
+      return Math.max(
+          minOffsetMillis - other.maxOffsetMillis, other.minOffsetMillis - maxOffsetMillis);
+    }
+  }
 
   /**
    * The result of an update.

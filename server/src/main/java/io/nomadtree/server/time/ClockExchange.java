@@ -20,8 +20,9 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Reads the wall clocks of the cluster's nodes in turn, and updates this node's {@link
- * ClusterTime}. The replies also spread the timeline and the highest timestamp. Its state is
- * confined to its own scheduler.
+ * ClusterTime}. The replies also spread the timeline and the highest timestamp. While no clock
+ * changes, a reading stays true, so it reads only two clocks a second. Its state is confined to its
+ * own scheduler.
  */
 public final class ClockExchange implements Transport.Receiver {
   private static final Logger LOGGER = LoggerFactory.getLogger(ClockExchange.class);
@@ -31,6 +32,15 @@ public final class ClockExchange implements Transport.Receiver {
   private static final long INITIAL_TICK_MILLIS = 50;
 
   private static final int MAX_REQUESTS_PER_TICK = 8;
+
+  /** Between two requests while the time is confirmed and nothing changes. */
+  private static final int STEADY_TICK_COUNT = 2;
+
+  /** Exceeds the drift of a clock between two readings. */
+  private static final long MIN_CHANGE_MILLIS = 50;
+
+  /** How long the full rate lasts after a change. It covers a step and its correction. */
+  private static final long ALERT_MILLIS = 10_000;
 
   /** A reading counts for this long plus two rounds through all nodes. */
   private static final long READING_LIFETIME_MILLIS = 3000;
@@ -51,6 +61,13 @@ public final class ClockExchange implements Transport.Receiver {
   private final Map<Integer, ClockEstimator.Reading> readingsByNodeId = new TreeMap<>();
   private int nextMemberIndex;
   private boolean isClockWrong;
+  private long tickCount;
+  private long timelineVersion;
+  private long alertStartMillis;
+  private long alertEndMillis = Long.MIN_VALUE;
+
+  /** Until then, this node's requests report a change that it has seen itself. */
+  private long reportEndMillis = Long.MIN_VALUE;
 
   /** {@code memberSource} returns the IDs of the nodes whose clocks count, on any thread. */
   public ClockExchange(
@@ -79,6 +96,9 @@ public final class ClockExchange implements Transport.Receiver {
     ClockMessage message = Messages.parse(ClockMessage.parser(), bytes);
     if (message.hasRequest()) {
       send(senderNodeId, ClockMessage.newBuilder().setReply(createReply(message.getRequest())));
+      if (message.getRequest().getReportsChange()) {
+        scheduler.execute(this::raiseRate);
+      }
     } else if (message.getReply().getRequest().getProcessId() == processId) {
       long replyMillis = environment.getMonotonicMillis();
       scheduler.execute(() -> handleReply(senderNodeId, message.getReply(), replyMillis));
@@ -97,14 +117,47 @@ public final class ClockExchange implements Transport.Receiver {
             .setProcessId(processId)
             .setMonotonicMillis(environment.getMonotonicMillis())
             .setCorrectionsVersion(time.getTimeline().getVersion())
+            .setReportsChange(environment.getMonotonicMillis() < reportEndMillis)
             .build();
-    for (int i = 0; i < Math.min(members.size(), MAX_REQUESTS_PER_TICK); i++) {
+    int requestCount = Math.min(members.size(), selectRequestCount());
+    for (int i = 0; i < requestCount; i++) {
       nextMemberIndex = (nextMemberIndex + 1) % members.size();
       if (members.get(nextMemberIndex) != nodeId) {
         send(members.get(nextMemberIndex), ClockMessage.newBuilder().setRequest(request));
       }
     }
     scheduler.schedule(this::tick, time.isKnown() ? TICK_MILLIS : INITIAL_TICK_MILLIS);
+  }
+
+  private int selectRequestCount() {
+    if (timelineVersion != time.getTimeline().getVersion() || time.needsCorrection()) {
+      timelineVersion = time.getTimeline().getVersion();
+      reportChange();
+    }
+    ClockEstimator.Estimate estimate = time.getEstimate();
+    if (!estimate.isConfirmed() || !estimate.hasMajority()) {
+      raiseRate();
+    }
+    if (isAlerted()) {
+      return MAX_REQUESTS_PER_TICK;
+    }
+    return tickCount++ % STEADY_TICK_COUNT == 0 ? 1 : 0;
+  }
+
+  private boolean isAlerted() {
+    return environment.getMonotonicMillis() < alertEndMillis;
+  }
+
+  private void raiseRate() {
+    if (!isAlerted()) {
+      alertStartMillis = environment.getMonotonicMillis();
+    }
+    alertEndMillis = environment.getMonotonicMillis() + ALERT_MILLIS;
+  }
+
+  private void reportChange() {
+    raiseRate();
+    reportEndMillis = environment.getMonotonicMillis() + ClockEstimator.STEP_DELAY_MILLIS;
   }
 
   private ClockReply.Builder createReply(ClockRequest request) {
@@ -143,14 +196,17 @@ public final class ClockExchange implements Transport.Receiver {
   /** The clock was read between the two monotonic times. Both clocks round down to 1 ms. */
   private void addReading(
       int clockNodeId, long wallClockMillis, long requestMillis, long replyMillis) {
-    if (wallClockMillis >= MIN_WALL_CLOCK_MILLIS) {
-      readingsByNodeId.merge(
-          clockNodeId,
-          new ClockEstimator.Reading(
-              requestMillis,
-              wallClockMillis - replyMillis - 1,
-              wallClockMillis - requestMillis + 1),
-          (known, added) -> known.requestMillis() > added.requestMillis() ? known : added);
+    ClockEstimator.Reading known = readingsByNodeId.get(clockNodeId);
+    if (wallClockMillis < MIN_WALL_CLOCK_MILLIS
+        || (known != null && known.requestMillis() > requestMillis)) {
+      return;
+    }
+    ClockEstimator.Reading added =
+        new ClockEstimator.Reading(
+            requestMillis, wallClockMillis - replyMillis - 1, wallClockMillis - requestMillis + 1);
+    readingsByNodeId.put(clockNodeId, added);
+    if (known != null && known.measureDistanceMillis(added) > MIN_CHANGE_MILLIS) {
+      reportChange();
     }
   }
 
@@ -160,8 +216,7 @@ public final class ClockExchange implements Transport.Receiver {
     long wallClockMillis = environment.getWallClockMillis();
     long nowMillis = environment.getMonotonicMillis();
     addReading(nodeId, wallClockMillis, startMillis, nowMillis);
-    long lifetimeMillis =
-        READING_LIFETIME_MILLIS + 2 * TICK_MILLIS * members.size() / MAX_REQUESTS_PER_TICK;
+    long lifetimeMillis = getLifetimeMillis(members.size(), nowMillis);
     readingsByNodeId.keySet().retainAll(members);
     readingsByNodeId
         .values()
@@ -175,6 +230,14 @@ public final class ClockExchange implements Transport.Receiver {
           "No running node knew the time, which continues at {}; a step of the clocks while all nodes were stopped is not detected",
           Instant.ofEpochMilli(time.getTrackedSinceMillis()));
     }
+  }
+
+  private long getLifetimeMillis(int memberCount, long nowMillis) {
+    long fullRateMillis =
+        READING_LIFETIME_MILLIS + 2 * TICK_MILLIS * memberCount / MAX_REQUESTS_PER_TICK;
+    return isAlerted() && nowMillis - alertStartMillis > fullRateMillis
+        ? fullRateMillis
+        : READING_LIFETIME_MILLIS + 2 * STEADY_TICK_COUNT * TICK_MILLIS * memberCount;
   }
 
   private void logClockError() {

@@ -32,6 +32,10 @@ import org.slf4j.LoggerFactory;
  */
 final class Controller {
   private static final Logger LOGGER = LoggerFactory.getLogger(Controller.class);
+
+  /** A node reports once a second, and on a change. */
+  static final long REPORT_TIMEOUT_TICKS = TICKS_PER_SECOND * 3 / 2;
+
   private static final long RESPONSIVE_TICKS = 3 * TICKS_PER_SECOND;
 
   /** How long a shard that could not be split is left alone. */
@@ -122,7 +126,7 @@ final class Controller {
     for (ClusterNode.Builder node : next.getNodesBuilderList()) {
       ReceivedReport received = reportsByNodeId.get(node.getId());
       long silentTicks = tickCount - (received == null ? 0 : received.tick);
-      if (deadTicks > 0 && silentTicks > deadTicks) {
+      if (deadTicks > 0 && silentTicks > Math.max(deadTicks, REPORT_TIMEOUT_TICKS)) {
         MapEdits.markDead(node);
       } else if (received != null && isResponsive(node.getId())) {
         MapEdits.applyReport(next, received.report);
@@ -141,7 +145,7 @@ final class Controller {
   private void plan(ClusterMap.Builder next) {
     MapEdits.removeDrainedNodes(next);
     // A new leader first hears from everybody, so that it does not plan for a part of the nodes.
-    if (tickCount < TICKS_PER_SECOND) {
+    if (tickCount < REPORT_TIMEOUT_TICKS) {
       return;
     }
     Map<Integer, NodeReport> reports = new TreeMap<>();

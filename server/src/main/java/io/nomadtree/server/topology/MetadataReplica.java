@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class MetadataReplica extends GroupReplica {
   private static final byte[] MAP_KEY = {1};
-  private static final long RECENT_MILLIS = 4 * Topology.TICK_MILLIS;
+  private static final long RECENT_MILLIS = Controller.REPORT_TIMEOUT_TICKS * Topology.TICK_MILLIS;
 
   private record ReceivedReport(NodeReport report, long millis) {}
 

@@ -54,6 +54,7 @@ public final class Topology {
   private volatile List<GroupPlacement> placements;
   private volatile boolean isStopped;
   private long tickCount;
+  private NodeReport reportedState = NodeReport.getDefaultInstance();
 
   /**
    * Whether the node may start the replicas of the founding map. An empty disk can also be that of
@@ -270,11 +271,26 @@ public final class Topology {
   private void tick() {
     scheduler.schedule(() -> execute(this::tick), TICK_MILLIS);
     reconcileReplicas(replicas.join());
-    if (tickCount % TICKS_PER_SECOND == 0) {
-
+    boolean startsSecond = tickCount++ % TICKS_PER_SECOND == 0;
+    if (startsSecond) {
       loadMeter.update(replicas.join().getAll());
     }
     NodeReport report = createReport();
+    NodeReport state = removeMeasurements(report);
+    if (startsSecond || !state.equals(reportedState)) {
+      reportedState = state;
+      sendReport(report);
+    }
+    // The whole map goes out, because a node with an old one may not know where to answer.
+    if (startsSecond) {
+      List<Integer> peers = listPeerNodeIds(map);
+      if (!peers.isEmpty()) {
+        sendMap(peers.get(Math.floorMod(node.environment().nextRandomLong(), peers.size())), map);
+      }
+    }
+  }
+
+  private void sendReport(NodeReport report) {
     ByteString message = TopologyMessage.newBuilder().setReport(report).build().toByteString();
     for (int nodeId : map.getShards(ClusterMaps.METADATA_GROUP_ID).getHostNodeIdsList()) {
       if (nodeId == node.getId()) {
@@ -283,13 +299,17 @@ public final class Topology {
         node.transport().send(nodeId, Transport.Channel.CLUSTER, message);
       }
     }
-    // The whole map goes out, because a node with an old one may not know where to answer.
-    if (tickCount++ % TICKS_PER_SECOND == 0) {
-      List<Integer> peers = listPeerNodeIds(map);
-      if (!peers.isEmpty()) {
-        sendMap(peers.get(Math.floorMod(node.environment().nextRandomLong(), peers.size())), map);
-      }
+  }
+
+  /** Returns the part of {@code report} whose change must not wait for the next second. */
+  private static NodeReport removeMeasurements(NodeReport report) {
+    NodeReport.Builder state = report.toBuilder().clearMinCpuPercent().clearMaxCpuPercent();
+    for (LeaderReport.Builder leader : state.getLeadersBuilderList()) {
+      leader
+          .clearRequestsPerSecond()
+          .setStatus(ReplicaStatus.newBuilder().setShardId(leader.getStatus().getShardId()));
     }
+    return state.build();
   }
 
   private NodeReport createReport() {

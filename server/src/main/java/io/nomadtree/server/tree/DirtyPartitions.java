@@ -1,5 +1,7 @@
 package io.nomadtree.server.tree;
 
+import static io.nomadtree.server.tree.LongRowMap.NONE;
+
 import com.google.protobuf.ByteString;
 import io.nomadtree.server.storage.KeySpace;
 import io.nomadtree.server.storage.KeyValueStore;
@@ -23,18 +25,22 @@ public final class DirtyPartitions {
 
   private static final long[] NO_RECORDS = {};
 
-  private static final class State {
-    /** The timestamps of at least the records that the head lacks, or null if they are unknown. */
-    long @Nullable [] recordTimestamps;
+  /** A column of {@link #states}, as are the next ones. */
+  private static final int LAST_BATCH_NUMBER = 0;
 
-    long lastBatchNumber;
+  /** Since when it waits for a head: the timestamp of its first record, or of the last attempt. */
+  private static final int TIMESTAMP = 1;
 
-    /** Since when it waits for a head: that of its first record, or of the last attempt. */
-    long timestamp;
+  /** 1, except between the start and the end of the batch that deletes the marker. */
+  private static final int HAS_MARKER = 2;
 
-    /** False between the start and the end of the batch that deletes the marker. */
-    boolean hasMarker;
-  }
+  /** How many timestamps follow, or {@link #UNKNOWN_COUNT}. */
+  private static final int RECORD_COUNT = 3;
+
+  /** The first of the timestamps of at least the records that the head lacks. */
+  private static final int RECORD_TIMESTAMPS = 4;
+
+  private static final int UNKNOWN_COUNT = -1;
 
   /**
    * A partition to compact.
@@ -44,8 +50,8 @@ public final class DirtyPartitions {
    */
   record Task(long placementKey, @Nullable Partition evicted, boolean continuesPruning) {}
 
-  /** Roughly in the order of their timestamps. */
-  private final SequencedMap<Long, State> statesByKey = new LinkedHashMap<>();
+  /** By placement key, roughly in the order of their timestamps. */
+  private final LongRowMap states = new LongRowMap(RECORD_TIMESTAMPS + MAX_LISTED_RECORD_COUNT);
 
   private final SequencedMap<Long, Task> dueTasks = new LinkedHashMap<>();
   private @Nullable Runnable listener;
@@ -56,16 +62,16 @@ public final class DirtyPartitions {
    * count as dirty since {@code timestamp}.
    */
   synchronized void load(KeyValueStore store, long batchNumber, long timestamp) {
-    statesByKey.clear();
+    states.clear();
     dueTasks.clear();
     byte[] prefix = KeySpace.DIRTY_MARKERS.getPrefix();
     try (RangeCursor cursor = new RangeCursor(store)) {
       for (cursor.seek(prefix); cursor.isWithin(prefix); cursor.next()) {
-        State state = new State();
-        state.lastBatchNumber = batchNumber;
-        state.timestamp = timestamp;
-        state.hasMarker = true;
-        statesByKey.put(TreeKeys.getPlacementKey(cursor.getKey()), state);
+        int row = states.addRow(TreeKeys.getPlacementKey(cursor.getKey()));
+        states.setValue(row, LAST_BATCH_NUMBER, batchNumber);
+        states.setValue(row, TIMESTAMP, timestamp);
+        states.setValue(row, HAS_MARKER, 1);
+        states.setValue(row, RECORD_COUNT, UNKNOWN_COUNT);
       }
     }
     notifyListener();
@@ -86,13 +92,13 @@ public final class DirtyPartitions {
   }
 
   public synchronized boolean isEmpty() {
-    return statesByKey.isEmpty();
+    return states.isEmpty();
   }
 
   /** Returns whether a task is queued, or a partition has been dirty since {@code timestamp}. */
   public synchronized boolean hasTask(long timestamp) {
     return !dueTasks.isEmpty()
-        || (!statesByKey.isEmpty() && statesByKey.firstEntry().getValue().timestamp <= timestamp);
+        || (!states.isEmpty() && states.getValue(states.getFirstRow(), TIMESTAMP) <= timestamp);
   }
 
   /** Returns null unless {@link #hasTask}. The partition then counts as dirty since {@code now}. */
@@ -102,22 +108,22 @@ public final class DirtyPartitions {
     }
     Task task =
         dueTasks.isEmpty()
-            ? new Task(statesByKey.firstEntry().getKey(), null, false)
+            ? new Task(states.getKey(states.getFirstRow()), null, false)
             : dueTasks.pollFirstEntry().getValue();
-    State state = statesByKey.get(task.placementKey);
-    if (state != null) {
-      state.timestamp = Math.max(now, timestamp + 1);
-      statesByKey.putLast(task.placementKey, state);
+    int row = states.findRow(task.placementKey);
+    if (row != NONE) {
+      states.setValue(row, TIMESTAMP, Math.max(now, timestamp + 1));
+      states.moveToEnd(row);
     }
     boolean isEvictedCurrent =
         task.evicted != null
-            && state != null
-            && state.lastBatchNumber <= task.evicted.getLastBatchNumber();
+            && row != NONE
+            && states.getValue(row, LAST_BATCH_NUMBER) <= task.evicted.getLastBatchNumber();
     return isEvictedCurrent ? task : new Task(task.placementKey, null, task.continuesPruning);
   }
 
   synchronized boolean contains(long placementKey) {
-    return statesByKey.containsKey(placementKey);
+    return states.findRow(placementKey) != NONE;
   }
 
   /**
@@ -125,44 +131,56 @@ public final class DirtyPartitions {
    * unknown. Each is the only record of its commit, and can be in a batch that has only started.
    */
   synchronized long @Nullable [] listRecords(long placementKey) {
-    State state = statesByKey.get(placementKey);
-    return state == null ? NO_RECORDS : state.recordTimestamps;
+    int row = states.findRow(placementKey);
+    if (row == NONE) {
+      return NO_RECORDS;
+    }
+    int count = (int) states.getValue(row, RECORD_COUNT);
+    if (count == UNKNOWN_COUNT) {
+      return null;
+    }
+    long[] timestamps = new long[count];
+    Arrays.setAll(timestamps, index -> states.getValue(row, RECORD_TIMESTAMPS + index));
+    return timestamps;
   }
 
   synchronized void addRecord(EncodedWrite record, long batchNumber, WriteBatch batch) {
-    State state = markDirty(record.getPlacementKey(), record.getTimestamp(), batchNumber, batch);
-    long[] listed = state.recordTimestamps;
-    state.recordTimestamps = null;
-    if (listed != null && listed.length < MAX_LISTED_RECORD_COUNT && record.getPartIndex() == 0) {
-      long[] extended = Arrays.copyOf(listed, listed.length + 1);
-      extended[listed.length] = record.getTimestamp();
-      state.recordTimestamps = extended;
+    int row = markDirty(record.getPlacementKey(), record.getTimestamp(), batchNumber, batch);
+    int count = (int) states.getValue(row, RECORD_COUNT);
+    boolean isListed =
+        count != UNKNOWN_COUNT && count < MAX_LISTED_RECORD_COUNT && record.getPartIndex() == 0;
+    if (isListed) {
+      states.setValue(row, RECORD_TIMESTAMPS + count, record.getTimestamp());
     }
+    states.setValue(row, RECORD_COUNT, isListed ? count + 1 : UNKNOWN_COUNT);
   }
 
   /** Takes note that the head can lack any of the partition's records. */
   synchronized void add(long placementKey, long batchNumber, WriteBatch batch) {
-    markDirty(placementKey, 0, batchNumber, batch).recordTimestamps = null;
+    states.setValue(markDirty(placementKey, 0, batchNumber, batch), RECORD_COUNT, UNKNOWN_COUNT);
   }
 
-  private State markDirty(long placementKey, long timestamp, long batchNumber, WriteBatch batch) {
+  /** Returns the partition's row. */
+  private int markDirty(long placementKey, long timestamp, long batchNumber, WriteBatch batch) {
     additionCount++;
-    State state = statesByKey.get(placementKey);
-    if (state == null) {
-      if (statesByKey.isEmpty()) {
+    int row = states.findRow(placementKey);
+    if (row == NONE) {
+      if (states.isEmpty()) {
         notifyListener();
       }
-      state = new State();
-      state.timestamp = timestamp;
-      state.recordTimestamps = NO_RECORDS;
-      statesByKey.put(placementKey, state);
+      row = states.addRow(placementKey);
+      states.setValue(row, TIMESTAMP, timestamp);
     }
-    state.lastBatchNumber = batchNumber;
-    if (!state.hasMarker) {
-      state.hasMarker = true;
+    states.setValue(row, LAST_BATCH_NUMBER, batchNumber);
+    if (!hasMarker(row)) {
+      states.setValue(row, HAS_MARKER, 1);
       batch.putNew(TreeKeys.createDirtyMarkerKey(placementKey), ByteString.EMPTY);
     }
-    return state;
+    return row;
+  }
+
+  private boolean hasMarker(int row) {
+    return states.getValue(row, HAS_MARKER) != 0;
   }
 
   /**
@@ -170,14 +188,14 @@ public final class DirtyPartitions {
    * returns whether those are all.
    */
   synchronized boolean recordHead(long placementKey, long headBatchNumber, WriteBatch batch) {
-    State state = statesByKey.get(placementKey);
-    if (state == null || !state.hasMarker) {
+    int row = states.findRow(placementKey);
+    if (row == NONE || !hasMarker(row)) {
       return true;
     }
-    if (state.lastBatchNumber > headBatchNumber) {
+    if (states.getValue(row, LAST_BATCH_NUMBER) > headBatchNumber) {
       return false;
     }
-    state.hasMarker = false;
+    states.setValue(row, HAS_MARKER, 0);
     batch.delete(TreeKeys.createDirtyMarkerKey(placementKey));
     // A load that found the partition clean before that would read the previous head.
     batch.onWritten(() -> removeIfClean(placementKey));
@@ -185,19 +203,21 @@ public final class DirtyPartitions {
   }
 
   private synchronized void removeIfClean(long placementKey) {
-    statesByKey.computeIfPresent(placementKey, (_, state) -> state.hasMarker ? state : null);
+    int row = states.findRow(placementKey);
+    if (row != NONE && !hasMarker(row)) {
+      states.removeRow(row);
+    }
   }
 
   /** Forgets the partitions whose markers were deleted with a range of keys. */
   synchronized void removeRange(byte[] firstKey, byte[] endKey) {
-    statesByKey
-        .keySet()
-        .removeIf(
-            placementKey -> {
-              byte[] key = TreeKeys.createDirtyMarkerKey(placementKey);
-              return Arrays.compareUnsigned(key, firstKey) >= 0
-                  && Arrays.compareUnsigned(key, endKey) < 0;
-            });
+    for (int row = states.getFirstRow(), next; row != NONE; row = next) {
+      next = states.getNextRow(row);
+      byte[] key = TreeKeys.createDirtyMarkerKey(states.getKey(row));
+      if (Arrays.compareUnsigned(key, firstKey) >= 0 && Arrays.compareUnsigned(key, endKey) < 0) {
+        states.removeRow(row);
+      }
+    }
   }
 
   synchronized void markDue(long placementKey) {

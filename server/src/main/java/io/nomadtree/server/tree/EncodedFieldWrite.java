@@ -10,7 +10,6 @@ import io.nomadtree.protocol.Value;
 import io.nomadtree.server.proto.FieldWrite;
 import io.nomadtree.server.proto.StoredFieldVersion;
 import io.nomadtree.server.proto.StoredWriter;
-import io.nomadtree.server.storage.Messages;
 import java.util.Comparator;
 import org.jspecify.annotations.Nullable;
 
@@ -91,9 +90,7 @@ public final class EncodedFieldWrite {
           previous != null && previous.compareTo(creationTimestamp, creationIndex) >= 0
               ? previous.getValue()
               : previousValue;
-      Value current = Messages.parse(Value.parser(), base);
-      value =
-          FieldRules.apply(kind, current, Messages.parse(Value.parser(), operand)).toByteString();
+      value = VersionMerger.applyOperand(kind, base, operand);
     }
     int partIndex = transaction.getPartIndex();
     int writerSize =

@@ -6,6 +6,7 @@ import io.nomadtree.core.codec.WireReader;
 import io.nomadtree.core.codec.WireWriter;
 import io.nomadtree.protocol.Insert;
 import io.nomadtree.server.proto.EdgeWrite;
+import io.nomadtree.server.proto.FieldWrite;
 import io.nomadtree.server.proto.HeaderWrite;
 import io.nomadtree.server.proto.PartitionWrite;
 import io.nomadtree.server.proto.ReferenceWrite;
@@ -81,8 +82,17 @@ public final class EncodedWrite {
     }
   }
 
+  /** Passes on the node of each field write, which spares decoding the rest. */
+  void forEachFieldNode(Consumer<NodeId> action) {
+    for (WireReader item = openItems(); item.findField(PartitionWrite.FIELDS_FIELD_NUMBER); ) {
+      WireReader node = item.openMessage();
+      action.accept(node.findField(FieldWrite.NODE_FIELD_NUMBER) ? node.getNodeId() : NodeId.ROOT);
+    }
+  }
+
   void forEachBlock(Consumer<EncodedBlockWrite> action) {
-    for (WireReader item = openItems(); item.findField(PartitionWrite.BLOCKS_FIELD_NUMBER); ) {
+    for (WireReader item = openItems();
+        hasBlocks() && item.findField(PartitionWrite.BLOCKS_FIELD_NUMBER); ) {
       action.accept(new EncodedBlockWrite(this, item));
     }
   }

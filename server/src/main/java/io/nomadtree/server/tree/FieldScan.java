@@ -2,8 +2,12 @@ package io.nomadtree.server.tree;
 
 import com.google.protobuf.ByteString;
 import io.nomadtree.core.NodeId;
+import io.nomadtree.core.codec.WireReader;
+import io.nomadtree.server.proto.FieldWrite;
+import io.nomadtree.server.proto.PartitionWrite;
 import io.nomadtree.server.proto.ShardWrites;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.List;
 
 /** Finds the writes of a few fields in the records of a log entry, for the server indexes. */
@@ -16,11 +20,9 @@ public final class FieldScan {
     void visitWrite(int fieldIndex, NodeId node, long timestamp);
   }
 
-  private final List<String> names;
   private final byte[][] encodedNames;
 
   public FieldScan(List<String> names) {
-    this.names = List.copyOf(names);
     encodedNames =
         names.stream().map(name -> name.getBytes(StandardCharsets.UTF_8)).toArray(byte[][]::new);
   }
@@ -30,18 +32,41 @@ public final class FieldScan {
     writes.getIndexedPartitionWritesList().forEach(record -> scanRecord(record, visitor));
   }
 
+  /** Each replica scans every record, and few have an indexed field, so it decodes only those. */
   private void scanRecord(ByteString serialized, Visitor visitor) {
-    EncodedWrite record = new EncodedWrite(serialized);
-    if (record.hasBlocks()) {
-      record.forEachBlock(block -> scanBlock(block.openNodes(), visitor));
+    EncodedWrite record = null;
+    for (WireReader item = WireReader.of(serialized); item.nextField(); ) {
+      boolean isBlock = item.getNumber() == PartitionWrite.BLOCKS_FIELD_NUMBER;
+      int fieldIndex =
+          item.getNumber() == PartitionWrite.FIELDS_FIELD_NUMBER ? findFieldIndex(item) : -1;
+      if (!isBlock && fieldIndex < 0) {
+        continue;
+      }
+      if (record == null) {
+        record = new EncodedWrite(serialized);
+      }
+      if (isBlock) {
+        scanBlock(new EncodedBlockWrite(record, item).openNodes(), visitor);
+      } else {
+        NodeId node = new EncodedFieldWrite(record, item).getCell().node();
+        visitor.visitWrite(fieldIndex, node, record.getTimestamp());
+      }
     }
-    record.forEachField(
-        write -> {
-          int fieldIndex = names.indexOf(write.getCell().name());
-          if (fieldIndex >= 0) {
-            visitor.visitWrite(fieldIndex, write.getCell().node(), write.getTimestamp());
-          }
-        });
+  }
+
+  /** Returns -1 unless {@code item}, a {@link FieldWrite}, writes one of the fields. */
+  private int findFieldIndex(WireReader item) {
+    WireReader name = item.openMessage();
+    if (name.findField(FieldWrite.FIELD_FIELD_NUMBER)) {
+      for (int fieldIndex = 0; fieldIndex < encodedNames.length; fieldIndex++) {
+        byte[] expected = encodedNames[fieldIndex];
+        if (Arrays.equals(
+            name.getArray(), name.getStart(), name.getPosition(), expected, 0, expected.length)) {
+          return fieldIndex;
+        }
+      }
+    }
+    return -1;
   }
 
   private void scanBlock(PackedNodeReader nodes, Visitor visitor) {

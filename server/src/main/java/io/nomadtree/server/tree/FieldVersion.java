@@ -15,10 +15,6 @@ import io.nomadtree.server.proto.StoredWriter;
  * @param operand the delta or candidate of a relative write, or else absent
  */
 public record FieldVersion(Writer writer, Value value, Value operand) {
-  public static FieldVersion of(StoredFieldVersion stored) {
-    return new FieldVersion(Writer.of(stored.getWriter()), stored.getValue(), stored.getOperand());
-  }
-
   /** Reads a serialized {@link StoredFieldVersion}. */
   public static FieldVersion read(WireReader stored) {
     Writer writer = Writer.NONE;
@@ -48,16 +44,5 @@ public record FieldVersion(Writer writer, Value value, Value operand) {
     Value value = FieldRules.apply(writer.kind(), previous, operand);
     return new FieldVersion(
         writer, value, FieldRules.isRelative(writer.kind()) ? operand : Values.ABSENT);
-  }
-
-  /** Returns this write applied to another previous value. */
-  public FieldVersion rebase(Value previous) {
-    return FieldRules.isRelative(writer.kind()) ? create(writer, previous, operand) : this;
-  }
-
-  public StoredFieldVersion toStored() {
-    StoredFieldVersion.Builder stored =
-        StoredFieldVersion.newBuilder().setWriter(writer.toStored()).setValue(value);
-    return (Values.isAbsent(operand) ? stored : stored.setOperand(operand)).build();
   }
 }

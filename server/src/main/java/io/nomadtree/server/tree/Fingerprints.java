@@ -90,7 +90,7 @@ final class Fingerprints {
   /** Adds the fingerprints of the index entries of {@code record}. */
   void addRecord(EncodedWrite record) {
 
-    record.forEachField(field -> addModification(field.getCell().node()));
+    record.forEachFieldNode(this::addModification);
     record.forEachEdge(edge -> addEdge(edge.getSlot()));
     record.forEachReferenceTarget(target -> add(ofEdges(target)));
     record.forEachHeader((node, _) -> addModification(node));

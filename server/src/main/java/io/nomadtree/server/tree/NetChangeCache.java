@@ -36,8 +36,7 @@ final class NetChangeCache {
   @Nullable NetChanges load(
       int treeId, TreeReader reader, long placementKey, long from, long to, boolean needsIndex) {
     Key key = new Key(treeId, placementKey);
-    NetChanges summary =
-        summaries.get(key, _ -> new NetChanges(placementKey, Math.min(from, to), needsIndex));
+    NetChanges summary = summaries.get(key, _ -> new NetChanges(placementKey, to, needsIndex));
     if (needsIndex && !summary.isIndexed()) {
       summaries.asMap().remove(key, summary);
       return load(treeId, reader, placementKey, from, to, true);
@@ -49,7 +48,7 @@ final class NetChangeCache {
       return null;
     }
     if (summary.getHeapBytes() != previousHeapBytes) {
-      summaries.put(key, summary);
+      summaries.asMap().replace(key, summary, summary);
     }
     return summary;
   }

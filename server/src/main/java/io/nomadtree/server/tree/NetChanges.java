@@ -8,7 +8,7 @@ import io.nomadtree.protocol.Changes;
 import io.nomadtree.protocol.Field;
 import io.nomadtree.protocol.NodeUpdate;
 import io.nomadtree.protocol.Value;
-import io.nomadtree.server.proto.HeaderWrite;
+import io.nomadtree.server.tree.ChangeRange.LastWrite;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -16,17 +16,15 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.Deque;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,9 +35,8 @@ import org.jspecify.annotations.Nullable;
  * Thread-safe.
  */
 public final class NetChanges {
-  private static final int READ_BYTES = 1 << 20;
-  private static final int HEAP_BYTES_PER_FIELD = 250;
-  private static final int HEAP_BYTES_PER_TIMESTAMP = 64;
+  static final int HEAP_BYTES_PER_FIELD = 250;
+  static final int HEAP_BYTES_PER_TIMESTAMP = 64;
 
   /** A selection of up to this many items is always worthwhile. */
   private static final int MIN_SELECTION_BUDGET = 16;
@@ -50,30 +47,15 @@ public final class NetChanges {
   /**
    * The last change of a field.
    *
-   * @param header the node's, at that change
+   * @param header the node's, at that change. It costs a read of the node's block, so only an
+   *     indexed summary has it
    * @param update a serialized {@link Changes} with the new value, which nobody modifies
    */
   @SuppressWarnings("ArrayRecordComponent") // A ByteString would cost a further cache miss.
-  public record FieldChange(Cell cell, long timestamp, Header header, byte[] update) {}
+  public record FieldChange(Cell cell, long timestamp, @Nullable Header header, byte[] update) {}
 
   /** {@code lastCell} is null unless the listing has ended there because of its size. */
   public record Listing(List<FieldChange> changes, @Nullable Cell lastCell) {}
-
-  /** It keeps no reference to its record. The {@code value} of a relative write is null. */
-  private record LastWrite(Cell cell, long timestamp, @Nullable ByteString value) {
-    static LastWrite of(EncodedFieldWrite write) {
-      return new LastWrite(
-          write.getCell(),
-          write.getTimestamp(),
-          write.isRelative()
-              ? null
-              : ByteString.copyFrom(write.getOperand().asReadOnlyByteBuffer()));
-    }
-
-    long getHeapBytes() {
-      return HEAP_BYTES_PER_FIELD + (value == null ? 0L : value.size());
-    }
-  }
 
   private final long placementKey;
   private final SortedFieldChanges fields = new SortedFieldChanges();
@@ -81,12 +63,15 @@ public final class NetChanges {
   private final NavigableSet<Long> headerTimestamps = new TreeSet<>();
   private final @Nullable ChangedSubtrees subtrees;
 
+  private final AtomicReference<@Nullable CompletableFuture<Void>> downwardExtension =
+      new AtomicReference<>();
+
   /** Of all records in the range, in ascending order. */
   private long[] timestamps = {};
 
   private int timestampCount;
   private boolean isSelection;
-  private long coveredFrom;
+  private volatile long coveredFrom;
   private long coveredTo;
   private volatile long heapBytes;
 
@@ -135,60 +120,62 @@ public final class NetChanges {
 
   /**
    * Extends the range to include {@code (from, to]}, unless the summary would pass {@code
-   * maxBytes}, and returns whether it did.
+   * maxBytes}, and returns whether it did. It throws {@link PendingSummaryException} while another
+   * thread lowers the start of the range, and {@code from} is below that.
    */
-  synchronized boolean cover(TreeReader reader, long from, long to, long maxBytes) {
-    if (from < coveredFrom) {
-      // Another download can have started the range above the last commit that reader has.
-      try (TreeReader current = reader.openNewReader()) {
-        if (add(current, from, coveredFrom, maxBytes)) {
-          coveredFrom = from;
-        }
-      }
+  boolean cover(TreeReader reader, long from, long to, long maxBytes) {
+    return (from >= coveredFrom || extendDownward(reader, from, maxBytes))
+        && extendUpward(reader, to, maxBytes);
+  }
+
+  /** Those records can be many and cold, so it reads them without the monitor. */
+  private boolean extendDownward(TreeReader reader, long from, long maxBytes) {
+    CompletableFuture<Void> extension = new CompletableFuture<>();
+    CompletableFuture<Void> running = downwardExtension.compareAndExchange(null, extension);
+    if (running != null) {
+      throw new PendingSummaryException(running);
     }
+    // Another download can have started the range above the last commit that reader has.
+    try (TreeReader current = reader.openNewReader()) {
+      if (from < coveredFrom && add(current, from, coveredFrom, maxBytes)) {
+        coveredFrom = from;
+      }
+      return from >= coveredFrom;
+    } finally {
+      downwardExtension.set(null);
+      extension.complete(null);
+    }
+  }
+
+  private synchronized boolean extendUpward(TreeReader reader, long to, long maxBytes) {
     if (to > coveredTo && add(reader, coveredTo, to, maxBytes)) {
       coveredTo = to;
     }
-    return coveredFrom <= from && to <= coveredTo;
+    return to <= coveredTo;
   }
 
   private boolean add(TreeReader reader, long from, long to, long maxBytes) {
-    // In the order of the records, which keeps the writes of one block together.
-    Map<Cell, LastWrite> lastWrites = new LinkedHashMap<>();
-    LongStream.Builder commits = LongStream.builder();
-    ChangeLog.Position position = new ChangeLog.Position(from + 1, 0);
-    ChangedSubtrees.Batch marks = subtrees == null ? null : new ChangedSubtrees.Batch();
-    AtomicLong addedBytes = new AtomicLong();
-    while (position != null) {
-      ChangeLog.Page page =
-          reader.getChangeLog().read(placementKey, position, to, READ_BYTES, _ -> false);
-      for (EncodedWrite write : page.writes()) {
-        commits.add(write.getTimestamp());
-        addStructure(reader, write, marks);
-        write.forEachField(
-            field -> {
-              LastWrite last = LastWrite.of(field);
-              LastWrite previous = lastWrites.put(field.getCell(), last);
-              addedBytes.addAndGet(
-                  last.getHeapBytes() - (previous == null ? 0 : previous.getHeapBytes()));
-            });
-      }
-      if (Math.max(heapBytes, addedBytes.get()) > maxBytes) {
-        return false;
-      }
-      position = page.next();
-    }
-    if (!addFields(reader, lastWrites.values(), maxBytes)) {
+    ChangeRange range = new ChangeRange(isIndexed());
+    return range.readRecords(reader, placementKey, from, to, maxBytes)
+        && addRange(reader, range, maxBytes);
+  }
+
+  private synchronized boolean addRange(TreeReader reader, ChangeRange range, long maxBytes) {
+    int previousCount = structureTimestamps.size() + headerTimestamps.size();
+    structureTimestamps.addAll(range.structureTimestamps);
+    headerTimestamps.addAll(range.headerTimestamps);
+    int addedCount = structureTimestamps.size() + headerTimestamps.size() - previousCount;
+    addHeapBytes((long) HEAP_BYTES_PER_TIMESTAMP * addedCount);
+    if (heapBytes > maxBytes || !addFields(reader, range.lastWrites.values(), maxBytes)) {
       return false;
     }
-    if (subtrees != null && marks != null) {
-      lastWrites.forEach((cell, last) -> marks.addFieldWrite(cell.node(), last.timestamp));
+    if (subtrees != null && range.marks != null) {
       long previousBytes = subtrees.getHeapBytes();
-      subtrees.addBatch(reader, marks);
+      subtrees.addBatch(reader, range.marks);
       addHeapBytes(subtrees.getHeapBytes() - previousBytes);
     }
     // Last, because a range whose reads have failed is added again.
-    addTimestamps(commits.build().toArray());
+    addTimestamps(range.timestamps.build().toArray());
     return true;
   }
 
@@ -212,29 +199,6 @@ public final class NetChanges {
     int found = Arrays.binarySearch(timestamps, 0, timestampCount, from + 1);
     int index = found >= 0 ? found : -found - 1;
     return index < timestampCount ? timestamps[index] : NodeHistory.LATEST;
-  }
-
-  private void addStructure(
-      TreeReader reader, EncodedWrite write, ChangedSubtrees.@Nullable Batch marks) {
-    long timestamp = write.getTimestamp();
-    if ((write.hasBlocks() || write.hasHeaders()) && structureTimestamps.add(timestamp)) {
-      addHeapBytes(HEAP_BYTES_PER_TIMESTAMP);
-    }
-    for (HeaderWrite header : write.parseHeaders()) {
-      NodeId node = NodeId.of(header.getNode());
-      Header first = reader.getHistory(node).headers().getFirst();
-      if (!first.writer().equals(Writer.of(header.getHeader().getWriter()))
-          && headerTimestamps.add(timestamp)) {
-        addHeapBytes(HEAP_BYTES_PER_TIMESTAMP);
-      }
-      if (marks != null) {
-        marks.addHeaderWrite(node, timestamp);
-      }
-    }
-    if (marks != null) {
-      write.forEachBlock(
-          block -> block.forEachOuterParent(parent -> marks.addInsert(parent, timestamp)));
-    }
   }
 
   /**
@@ -319,21 +283,24 @@ public final class NetChanges {
     long addedBytes = 0;
     long resultBytes = 0;
     for (LastWrite last : lastWrites) {
-      Cell cell = last.cell;
-      long timestamp = last.timestamp;
+      Cell cell = last.cell();
+      long timestamp = last.timestamp();
       int index = fields.search(cell);
       if (index >= 0 && fields.get(index).timestamp >= timestamp) {
         continue;
       }
-      Header header =
-          index >= 0 && headerTimestamps.higher(fields.get(index).timestamp) == null
-              ? fields.get(index).header
-              : Objects.requireNonNull(reader.getHistory(cell.node()).getAt(timestamp));
+      Header header = null;
+      if (isIndexed()) {
+        header =
+            index >= 0 && headerTimestamps.higher(fields.get(index).timestamp) == null
+                ? fields.get(index).header
+                : reader.getHistory(cell.node()).getAt(timestamp);
+      }
       scratch.truncate(0);
       writeUpdate(
           scratch,
           cell,
-          last.value != null ? last.value : reader.readVersionValue(cell, timestamp));
+          last.value() != null ? last.value() : reader.readVersionValue(cell, timestamp));
       byte[] update = scratch.buildByteString().toByteArray();
       FieldChange change = new FieldChange(cell, timestamp, header, update);
       if (index >= 0) {
@@ -343,7 +310,7 @@ public final class NetChanges {
         addedBytes += update.length + HEAP_BYTES_PER_FIELD;
         added.add(change);
       }
-      resultBytes += last.value == null ? update.length : 0;
+      resultBytes += last.value() == null ? update.length : 0;
       if (resultBytes > maxBytes) {
         break;
       }

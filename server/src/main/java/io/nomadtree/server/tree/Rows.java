@@ -36,6 +36,9 @@ class Rows extends RowCache.Entry {
 
   private static final long RECENT_VERSION_AGE = Timestamps.fromDurationMillis(2000);
 
+  /** A burst of writes makes a long chain, in which the index finds an early version sooner. */
+  private static final int MAX_SKIPPED_VERSION_COUNT = 256;
+
   private static final int BLOCK = 0;
   private static final int FIELD = 1;
   private static final int NAME = 2;
@@ -88,7 +91,7 @@ class Rows extends RowCache.Entry {
       return List.of(rows.getValue(row));
     }
     List<ByteString> versions = new ArrayList<>(1);
-    for (; ; row = rows.getPrevious(row)) {
+    for (int skippedCount = 0; ; row = rows.getPrevious(row)) {
       ByteString version = rows.getValue(row);
       long written = version.isEmpty() ? 0 : FieldVersion.readTimestamp(version);
       if (!version.isEmpty() && written <= timestamp) {
@@ -96,6 +99,8 @@ class Rows extends RowCache.Entry {
         if (versions.size() == limit || written <= base) {
           return versions;
         }
+      } else if (++skippedCount > MAX_SKIPPED_VERSION_COUNT) {
+        return null;
       }
       if (rows.getPrevious(row) == RowTable.NONE) {
         return rows.isComplete(row) ? versions : null;

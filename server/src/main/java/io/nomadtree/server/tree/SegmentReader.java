@@ -1,7 +1,5 @@
 package io.nomadtree.server.tree;
 
-import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
 import io.nomadtree.server.proto.SegmentDirectory;
 import io.nomadtree.server.proto.StoredSegment;
 import io.nomadtree.server.storage.KeyValueStore;
@@ -9,7 +7,7 @@ import io.nomadtree.server.storage.Messages;
 import io.nomadtree.server.storage.RangeCursor;
 import io.nomadtree.server.storage.SortedEntries;
 import java.util.ArrayList;
-import java.util.Collections;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -115,6 +113,20 @@ final class SegmentReader {
     return directory;
   }
 
+  /** The directory has the first key of each page but the first. */
+  private static int findPageIndex(SegmentDirectory directory, byte[] key) {
+    int low = 0;
+    for (int high = directory.getFirstKeysCount(); low < high; ) {
+      int middle = (low + high) >>> 1;
+      if (Arrays.compareUnsigned(directory.getFirstKeys(middle).toByteArray(), key) <= 0) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+
   private static byte[] createStoreKey(PageKey key) {
     return TreeKeys.createSegmentKey(key.placementKey, key.segmentId, key.pageIndex);
   }
@@ -140,12 +152,7 @@ final class SegmentReader {
       if (directory == null) {
         throw new DeletedSegmentException(placementKey, segment.getId());
       }
-      int found =
-          Collections.binarySearch(
-              directory.getFirstKeysList(),
-              UnsafeByteOperations.unsafeWrap(target),
-              ByteString.unsignedLexicographicalComparator());
-      moveTo(loadPage(found >= 0 ? found + 1 : -found - 1).search(target));
+      moveTo(loadPage(findPageIndex(directory, target)).search(target));
     }
 
     @Override

@@ -41,7 +41,10 @@ public final class TreeReader implements Ancestry, AutoCloseable {
     return partitions.getCache().hasNetChanges(placementKey);
   }
 
-  /** Returns a summary of a partition's changes that covers {@code (from, to]}, or null. */
+  /**
+   * Returns a summary of a partition's changes that covers {@code (from, to]}, or null. It can
+   * throw {@link PendingSummaryException}.
+   */
   public @Nullable NetChanges loadNetChanges(
       long placementKey, long from, long to, boolean needsIndex) {
     return partitions.getCache().loadNetChanges(this, placementKey, from, to, needsIndex);

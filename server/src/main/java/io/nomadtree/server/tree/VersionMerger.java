@@ -2,8 +2,15 @@ package io.nomadtree.server.tree;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import io.nomadtree.core.FieldRules;
+import io.nomadtree.core.codec.BackingArray;
+import io.nomadtree.core.codec.EncodedValues;
+import io.nomadtree.core.codec.WireReader;
+import io.nomadtree.core.codec.WireWriter;
+import io.nomadtree.protocol.OperationKind;
+import io.nomadtree.protocol.Value;
 import io.nomadtree.server.proto.StoredFieldVersion;
-import io.nomadtree.server.storage.Messages;
+import io.nomadtree.server.proto.StoredWriter;
 import io.nomadtree.server.storage.RangeCursor;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -16,6 +23,9 @@ import java.util.List;
  * versions that follow it.
  */
 final class VersionMerger {
+  /** For a new value with more digits. */
+  private static final int REBASE_SPARE_BYTES = 2;
+
   private VersionMerger() {}
 
   /**
@@ -67,7 +77,49 @@ final class VersionMerger {
     versions.add(
         versions.size() <= firstChanged
             ? version
-            : parse(version).rebase(parse(versions.getLast()).value()).toStored().toByteString());
+            : rebaseVersion(version, new EncodedVersion(versions.getLast()).getValue()));
+  }
+
+  /** Returns the write of {@code version}, applied to the serialized {@code previousValue}. */
+  private static ByteString rebaseVersion(ByteString version, ByteString previousValue) {
+    WireReader writer = WireReader.of(version);
+    WireReader rest = writer.copy();
+    writer.findField(StoredFieldVersion.WRITER_FIELD_NUMBER);
+    WireReader kindField = writer.openMessage();
+    OperationKind kind =
+        OperationKind.forNumber(
+            kindField.findField(StoredWriter.KIND_FIELD_NUMBER) ? (int) kindField.getScalar() : 0);
+    if (!FieldRules.isRelative(kind)) {
+      return version;
+    }
+    ByteString operand =
+        rest.findField(StoredFieldVersion.OPERAND_FIELD_NUMBER)
+            ? rest.getBytes()
+            : ByteString.EMPTY;
+    WireWriter output =
+        new WireWriter(version.size() + REBASE_SPARE_BYTES)
+            .addField(StoredFieldVersion.WRITER_FIELD_NUMBER, writer.getBytes())
+            .addField(
+                StoredFieldVersion.VALUE_FIELD_NUMBER, applyOperand(kind, previousValue, operand))
+            .addField(StoredFieldVersion.OPERAND_FIELD_NUMBER, operand);
+    if (rest.findField(StoredFieldVersion.PART_INDEX_FIELD_NUMBER)) {
+      output.addVarint(StoredFieldVersion.PART_INDEX_FIELD_NUMBER, (int) rest.getScalar());
+    }
+    return output.buildByteString();
+  }
+
+  /** As {@link FieldRules#apply}, for serialized values. */
+  static ByteString applyOperand(OperationKind kind, ByteString previous, ByteString operand) {
+    Value result = FieldRules.apply(kind, decodeValue(previous), decodeValue(operand));
+    WireWriter output = new WireWriter(result.getSerializedSize());
+    EncodedValues.encode(result, output);
+    return output.buildByteString();
+  }
+
+  private static Value decodeValue(ByteString value) {
+    BackingArray array = BackingArray.of(value);
+    return EncodedValues.decode(
+        array.getBytes(), array.getStart(), array.getStart() + value.size());
   }
 
   /** Returns the {@code stored} argument of {@link #merge}, from an index. */
@@ -81,9 +133,5 @@ final class VersionMerger {
       }
     }
     return versions.reversed();
-  }
-
-  private static FieldVersion parse(ByteString version) {
-    return FieldVersion.of(Messages.parse(StoredFieldVersion.parser(), version));
   }
 }

@@ -128,6 +128,21 @@ final class AuthorView {
         != null;
   }
 
+  /** Returns whether the view was the tree at the base, with no own operation on top. */
+  boolean isTreeAtBase() {
+    if (chain.getOperationIndex() > 0
+        || chain.getCurrent().envelope.getPendingPredecessorCount() != 0
+        || chain.getEffectiveBase() != chain.getBase()) {
+      return false;
+    }
+    for (ChainLink link : chain.listLinksNewestFirst()) {
+      if (link.position < chain.getCurrent().position) {
+        return link.timestamp <= chain.getBase();
+      }
+    }
+    return true;
+  }
+
   /** Returns whether the view had an operation that failed or is mispredicted. */
   boolean hasMisleadingOperation() {
     chain.requireOperationsAfter(chain.getEffectiveBase());

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.view.DiscardedFacts;
 import io.nomadtree.core.view.MergePlan;
+import io.nomadtree.protocol.Coverage;
 import io.nomadtree.protocol.GuardFailure;
 import io.nomadtree.protocol.OperationKind;
 import io.nomadtree.protocol.Verdict;
@@ -32,15 +33,25 @@ record DiscardGuard(
   private static final ByteString HASH_OF_NOTHING = new DiscardedFacts(List.of()).computeHash();
 
   /** The operation's observed fields. It observed nothing if {@code hash} is empty. */
-  record Observed(ByteString hash, List<ByteString> nodes) {}
+  record Observed(ByteString hash, List<ByteString> nodes, Coverage coverage) {}
 
   void checkSubtree(NodeId root, Observed observed) {
     try {
 
       // A failed or mispredicted operation can have hidden a fact that nobody has written since.
       boolean needsAllFacts = chain.isReplayed() || chain.getView().hasMisleadingOperation();
-      requireShown(root, readSubtree(root, needsAllFacts ? 0 : chain.getEffectiveBase()), observed);
-      if (!Objects.equals(tree.readOptionalFacts(() -> hasHash(root, observed.hash())), true)) {
+      TreeFacts.Subtree subtree =
+          tree.getSubtree(root, needsAllFacts ? 0 : chain.getEffectiveBase());
+      requireShown(root, readFacts(subtree), observed);
+      boolean isAsAtBase =
+          !needsAllFacts
+              && chain.getView().isTreeAtBase()
+              && chain.getBase() >= tree.getHorizon()
+              && !subtree.mayHaveChanged();
+      if (!wasObserved(
+          root,
+          observed.hash(),
+          isAsAtBase ? observed.coverage() : Coverage.COVERAGE_UNSPECIFIED)) {
         chain.addUnobserved();
       }
     } catch (FailedGuard | Failure failure) {
@@ -50,13 +61,23 @@ record DiscardGuard(
     }
 
     if (access.isLimitedToOwnWrites()) {
-      author.requireOwnWrites(listFacts(readSubtree(root, 0)));
+      author.requireOwnWrites(listFacts(readFacts(tree.getSubtree(root, 0))));
     }
+  }
+
+  /** {@code coverage} is the view's part of the subtree as it is now. */
+  private boolean wasObserved(NodeId root, ByteString hash, Coverage coverage) {
+    return switch (coverage) {
+      case WHOLE_SUBTREE -> !hash.isEmpty();
+      case TRUNCATED_SUBTREE -> false;
+      case COVERAGE_UNSPECIFIED, UNRECOGNIZED ->
+          Objects.equals(tree.readOptionalFacts(() -> hasHash(root, hash)), true);
+    };
   }
 
   private boolean hasHash(NodeId root, ByteString hash) {
     try {
-      return !hash.isEmpty() && hash.equals(computeHash(readSubtree(root, 0)));
+      return !hash.isEmpty() && hash.equals(computeHash(readFacts(tree.getSubtree(root, 0))));
     } catch (Failure _) {
       // The subtree is larger than any that a commit can compare.
       return false;
@@ -95,11 +116,10 @@ record DiscardGuard(
     return new DiscardedFacts(losses);
   }
 
-  /** Returns at least the discarded facts that were written after {@code since}. */
-  private DiscardedFacts readSubtree(NodeId root, long since) {
+  private DiscardedFacts readFacts(TreeFacts.Subtree subtree) {
     List<DiscardedFacts.Loss> losses = new ArrayList<>();
     MissingFact.forEach(
-        tree.getSubtree(root, since).fieldsByNode().entrySet(),
+        subtree.fieldsByNode().entrySet(),
         entry -> {
           Header header = tree.getHeader(entry.getKey());
           losses.add(

@@ -4,6 +4,7 @@ import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Values;
 import io.nomadtree.core.view.DiscardedFacts;
 import io.nomadtree.core.view.MergePlan;
+import io.nomadtree.protocol.Coverage;
 import io.nomadtree.protocol.Delete;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.GuardFailure;
@@ -86,7 +87,8 @@ final class EndingGuards {
       endSubtree(
           node,
           null,
-          new DiscardGuard.Observed(delete.getObservedHash(), delete.getObservedNodesList()),
+          new DiscardGuard.Observed(
+              delete.getObservedHash(), delete.getObservedNodesList(), delete.getCoverage()),
           writer);
     } else {
       checkRepetition(node);
@@ -142,7 +144,8 @@ final class EndingGuards {
           "the merge has no observed_hash; retry it with consent");
     }
     DiscardGuard.Observed observed =
-        new DiscardGuard.Observed(merge.getObservedHash(), merge.getObservedNodesList());
+        new DiscardGuard.Observed(
+            merge.getObservedHash(), merge.getObservedNodesList(), Coverage.COVERAGE_UNSPECIFIED);
     if (merge.getWithChildren()) {
       mergeWithChildren(node, into, observed, writer);
       return;

@@ -212,7 +212,7 @@ final class FactHistory {
     for (int age = 0; ; age++) {
       FieldVersion stored = newer == null ? tree.findVersion(cell, 0) : findOlder(cell, newer, age);
       if (stored == null) {
-        return null;
+        return findSweptRemoval(cell.node(), base, condition);
       }
       Header end = findEndBetween(cell.node(), stored, newer);
       if (end != null && end.writer().timestamp() > base && !Values.isAbsent(stored.value())) {
@@ -241,6 +241,28 @@ final class FactHistory {
       }
       newer = stored;
     }
+  }
+
+  /**
+   * Returns the newest delete above {@code base} that meets {@code condition}, of those whose
+   * removed fields a sweep can have dropped. Only an ensured node can be live again afterwards.
+   */
+  private @Nullable Version findSweptRemoval(NodeId node, long base, Predicate<Version> condition) {
+    if (base >= tree.getHorizon() || !node.isEnsured()) {
+      return null;
+    }
+    Supplier<Value> before =
+        () -> {
+          throw Failure.createHistoryPruned();
+        };
+    return listStates(node, 0).reversed().stream()
+        .filter(state -> state.isTombstone() && state.mergedInto() == null)
+        .filter(end -> end.writer().timestamp() > base)
+        .filter(end -> end.writer().timestamp() <= tree.getHorizon())
+        .map(end -> new Version(end.writer(), end.getEndedRoot(), before, Values.ABSENT, false))
+        .filter(condition)
+        .findFirst()
+        .orElse(null);
   }
 
   /** Returns the version directly before {@code newer}, which has {@code age}. */

@@ -79,7 +79,7 @@ record PositionGuards(
     NodeHistory history = getEnsuredHistory(parent, name, node);
     successors.checkNotEnded(node);
     if (isForwarded) {
-      successors.checkForwardedEnsure(resolver.getFormerTargets(), name);
+      successors.checkForwardedEnsure(resolver.getFormerTargets(), parent, name);
     }
     boolean isLive = !history.isEmpty() && tree.findEnd(node, NodeHistory.LATEST) == null;
     TreeFacts.Slot slot = isLive ? null : tree.getSlot(parent, name, /* isTaking= */ true);

@@ -42,10 +42,11 @@ record SuccessorGuard(
     }
   }
 
-  /** Checks an ensure against the children of the parents that it was forwarded from. */
-  void checkForwardedEnsure(List<NodeId> formerParents, String name) {
+  /** Checks an ensure against the children of the parents that it was forwarded from and to. */
+  void checkForwardedEnsure(List<NodeId> formerParents, NodeId survivor, String name) {
     if (canHaveSuccessors()) {
       MissingFact.forEach(formerParents, parent -> checkNotEnded(NodeId.ofEnsured(parent, name)));
+      checkNamesakes(survivor);
     }
   }
 
@@ -114,7 +115,7 @@ record SuccessorGuard(
     MissingFact.forEach(plan.moves(), move -> checkStructure(Fact.ofParent(move.child())));
   }
 
-  /** The names of the survivor's children decide which nodes the merge combines. */
+  /** The names of the survivor's children decide what a merge combines and an ensure adopts. */
   private void checkNamesakes(NodeId survivor) {
     MissingFact.forEach(
         listChangedChildren(survivor).stream().filter(child -> wasChild(child, survivor)).toList(),

@@ -60,11 +60,13 @@ public interface TreeFacts extends Ancestry {
    * @param fieldsByNode at least the nodes and fields that were written since, and their ancestors
    * @param partitionTops the root, and each node whose parent is in another partition
    * @param references at least those to a node of the subtree that were written since
+   * @param mayHaveChanged false only if it has the same nodes and fields as at the timestamp
    */
   record Subtree(
       Map<NodeId, Set<String>> fieldsByNode,
       List<NodeId> partitionTops,
-      List<Reference> references) {}
+      List<Reference> references,
+      boolean mayHaveChanged) {}
 
   /** Returns the latest header of a node that another node or a slot refers to. */
   Header getHeader(NodeId node);

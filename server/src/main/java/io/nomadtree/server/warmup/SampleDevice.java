@@ -5,12 +5,14 @@ import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.ExtensionRegistryLite;
 import io.nomadtree.core.Limits;
 import io.nomadtree.core.NomadtreeException;
+import io.nomadtree.protocol.ErasureState;
 import io.nomadtree.protocol.Subscription;
 import io.nomadtree.protocol.SyncEnd;
 import io.nomadtree.protocol.SyncFrame;
 import io.nomadtree.protocol.SyncRequest;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.Verdict;
+import io.nomadtree.protocol.VerdictStatus;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,6 +27,7 @@ final class SampleDevice {
   private final String token;
   private final long storeSecret = ThreadLocalRandom.current().nextLong();
   private final SyncRequest.Builder request;
+  private String homeAddress = "";
   private long watermark;
   private long lastNonce;
 
@@ -36,6 +39,9 @@ final class SampleDevice {
         SyncRequest.newBuilder()
             .setProtocolVersion(Limits.PROTOCOL_VERSION)
             .setHomeKey(homeKey)
+            .setRulesDigest(0)
+            .setErasures(ErasureState.getDefaultInstance())
+            .setTimeoutMillis(SampleConnection.TIMEOUT_MILLIS)
             .addAllSubscriptions(subscriptions);
   }
 
@@ -69,24 +75,47 @@ final class SampleDevice {
     request.setCursor(ByteString.EMPTY);
   }
 
+  /** Replaces the subscriptions of the next sync. */
+  void subscribe(List<Subscription> subscriptions) {
+    request.clearSubscriptions().addAllSubscriptions(subscriptions);
+  }
+
+  /** Uploads the queued transactions and keeps them, as if the reply were lost. */
+  void syncWithoutReply() throws IOException, InterruptedException {
+    var _ = postSync();
+  }
+
   /** Returns the verdicts of the queued transactions, which stay queued if it throws. */
   List<Verdict> sync() throws IOException, InterruptedException {
-    request.setMinimumWatermark(watermark).setOldestBase(watermark);
-    CodedInputStream reply =
-        CodedInputStream.newInstance(connection.postSync(token, request.build()));
+    CodedInputStream reply = CodedInputStream.newInstance(postSync());
     List<Verdict> verdicts = new ArrayList<>();
     while (true) {
       SyncFrame frame =
           reply.readMessage(SyncFrame.parser(), ExtensionRegistryLite.getEmptyRegistry());
       verdicts.addAll(frame.getVerdicts().getVerdictsList());
+      if (frame.getVerdicts().hasRules()) {
+        request.setRulesDigest(frame.getVerdicts().getRules().getDigest());
+      }
       if (frame.hasError()) {
         throw new NomadtreeException(frame.getError());
       } else if (frame.hasEnd()) {
         SyncEnd end = frame.getEnd();
         watermark = end.getWatermark();
-        request.clearTransactions().setCursor(end.getCursor()).setEpoch(end.getEpoch());
+        homeAddress = end.getHomeAddress();
+        request.clearTransactions().clearUnresolvedNonces();
+        request.setCursor(end.getCursor()).setEpoch(end.getEpoch());
+        for (Verdict verdict : verdicts) {
+          if (verdict.getStatus() != VerdictStatus.COMMITTED) {
+            request.addUnresolvedNonces(verdict.getTransaction().getNonce());
+          }
+        }
         return verdicts;
       }
     }
+  }
+
+  private byte[] postSync() throws IOException, InterruptedException {
+    request.setMinimumWatermark(watermark).setOldestBase(watermark);
+    return connection.postSync(homeAddress, token, request.build());
   }
 }

@@ -2,25 +2,17 @@ package io.nomadtree.server.warmup;
 
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Placement;
-import io.nomadtree.core.Values;
+import io.nomadtree.core.view.Observations;
 import io.nomadtree.protocol.Field;
 import io.nomadtree.protocol.Insert;
 import io.nomadtree.protocol.SetField;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.Value;
-import java.math.BigDecimal;
 import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
 
 /** Appends operations to a transaction. It checks no guard, because it has no replica. */
 record SampleTransaction(Transaction.Builder builder) {
-  static Value createDecimal(long unscaledValue, int scale) {
-    return Values.ofDecimal(BigDecimal.valueOf(unscaledValue, scale));
-  }
-
-  static Field createField(String name, Value value) {
-    return Field.newBuilder().setName(name).setValue(value).build();
-  }
-
   static SetField createSet(NodeId node, String field, Value value) {
     return SetField.newBuilder().setNode(node.toBytes()).setField(field).setValue(value).build();
   }
@@ -44,8 +36,13 @@ record SampleTransaction(Transaction.Builder builder) {
     return NodeId.ofEnsured(parent, name);
   }
 
-  void setField(NodeId node, String field, Value value) {
-    builder.addOperationsBuilder().setSet(createSet(node, field, value));
+  /** {@code observed} is null for a field that the device does not carry. */
+  void setField(NodeId node, String field, Value value, @Nullable Value observed) {
+    SetField.Builder set = createSet(node, field, value).toBuilder();
+    if (observed != null) {
+      Observations.recordObservedValue(set, observed);
+    }
+    builder.addOperationsBuilder().setSet(set);
   }
 
   void raiseField(NodeId node, String field, Value value) {
@@ -61,7 +58,7 @@ record SampleTransaction(Transaction.Builder builder) {
     var add = builder.addOperationsBuilder().getAddBuilder();
     add.setNode(node.toBytes()).setField(field).setDelta(delta.getDecimal());
     for (SetField set : fallback) {
-      add.setMin("0").addOtherwise(set);
+      add.setMin("0").addOtherwise(set).setPredictsFallback(false);
     }
   }
 
@@ -72,7 +69,8 @@ record SampleTransaction(Transaction.Builder builder) {
         .setNode(node.toBytes())
         .setField(field)
         .setEquals(expected)
-        .addOtherwise(fallback);
+        .addOtherwise(fallback)
+        .setPredictsFallback(false);
   }
 
   void moveNode(NodeId node, NodeId parent) {

@@ -47,6 +47,7 @@ final class ScanClientTest {
                       router,
                       new ClusterClock(router, process, new ClusterTime(process)),
                       new TokenSigner(new byte[32]),
+                      new ScanBatcher(router),
                       new PageCache(1 << 20),
                       new ValueCache(0),
                       Runnable::run,

@@ -41,6 +41,20 @@ class WarmUpTest {
   }
 
   @Test
+  void goesOnThroughTheRestartOfAScratchNode() {
+    warmUp =
+        new WarmUp(
+            dataDirectory.resolve("scratch"),
+            false,
+            () -> false,
+            () -> warmUp.getSyncCount() >= (warmUp.getRestartCount() == 0 ? 3000 : 1000));
+
+    assertThat(warmUp.run()).isEmpty();
+
+    assertThat(warmUp.getRestartCount()).isOne();
+  }
+
+  @Test
   void runsNothingWhileItIsPaused() {
     AtomicInteger pollCount = new AtomicInteger();
     Path scratchDirectory = dataDirectory.resolve("scratch");

@@ -16,6 +16,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Elections and commit latency. All durations are virtual, so they are exact for a seed. */
 class FailoverTest {
@@ -136,6 +138,22 @@ class FailoverTest {
   }
 
   @Test
+  void electsAWarmNodeBeforeOneThatWarmsUp() {
+    for (int warmingNodeId : List.of(2, 3)) {
+      Simulation other = new Simulation(1);
+      SimulatedCluster group = new SimulatedCluster(other, 3, 1, TINY_OPTIONS);
+      other.getNode(warmingNodeId).getProcess().setWarmingUp(true);
+      group.commitEntries(5);
+      other.runFor(1000);
+      long term = group.awaitLeader().getLeaderTerm();
+
+      other.getNode(1).kill();
+
+      assertThat(group.awaitLeaderAfter(term).getNodeId()).isEqualTo(5 - warmingNodeId);
+    }
+  }
+
+  @Test
   void spreadsItsLeadershipsOverTheFollowersWhenItStops() {
     Simulation other = new Simulation(1);
     SimulatedCluster groups = new SimulatedCluster(other, 3, 6, TINY_OPTIONS);
@@ -147,6 +165,22 @@ class FailoverTest {
     assertThat(IntStream.rangeClosed(1, 6))
         .map(groupId -> groups.findLeader(groupId).orElseThrow().getNodeId())
         .containsExactlyInAnyOrder(2, 2, 2, 3, 3, 3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void givesAFailedLeadersGroupToItsDeputyWhicheverFollowerLags(int laggingNodeId) {
+    long term = cluster.awaitLeader().getLeaderTerm();
+    simulation.runFor(1000);
+    simulation.getNetwork().block(1, laggingNodeId);
+    cluster.commitEntries(3);
+
+    simulation.getNode(1).kill();
+    simulation.getNetwork().heal();
+    long startMillis = simulation.getNowMillis();
+
+    assertThat(cluster.awaitLeaderAfter(term).getNodeId()).isEqualTo(3);
+    assertThat(simulation.getNowMillis() - startMillis).isLessThan(100);
   }
 
   @Test

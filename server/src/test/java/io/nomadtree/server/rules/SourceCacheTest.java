@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -68,15 +69,40 @@ class SourceCacheTest {
     assertThat(answeredPages.getLast()).isSameAs(answeredPages.getFirst());
   }
 
+  @Test
+  void sendsPagesCompressed() {
+    SourceCache cache = createCache(3);
+
+    loadPhoto(cache, products.getFirst());
+
+    assertThat(countCachedPhotos(cache)).isEqualTo(3);
+    assertThat(answeredPages).singleElement().matches(page -> page.size() < 10_000);
+  }
+
   @ParameterizedTest
   @CsvSource({"20, 10, false", "20, 15, true", "5, 5, false", "5, 8, true"})
   void readsAPageAgainOnlyIfAWriteLiesBetween(long finalThrough, long writeBound, boolean isRead) {
     Cell first = new Cell(NodeId.ROOT, FIELD);
-    pages.getPage(first, 10, 0, () -> ByteString.copyFromUtf8("old"));
+    pages.findPage(first, 10, 0, 0, () -> ByteString.copyFromUtf8("old"));
 
-    ByteString page = pages.getPage(first, finalThrough, writeBound, () -> ByteString.EMPTY);
+    ByteString page = pages.findPage(first, finalThrough, writeBound, 0, () -> ByteString.EMPTY);
 
     assertThat(page.isEmpty()).isEqualTo(isRead);
+  }
+
+  @Test
+  void readsOnlyAFewPagesAtATimeAndAlwaysAnswersWithCachedOnes() {
+    assertThat(countFoundPages(0)).isEqualTo(4);
+    assertThat(countFoundPages(49)).isEqualTo(4);
+    assertThat(countFoundPages(50)).isEqualTo(5);
+    assertThat(countFoundPages(10_000)).isEqualTo(9);
+  }
+
+  private long countFoundPages(long nowMillis) {
+    return IntStream.range(0, 20)
+        .mapToObj(group -> new Cell(new NodeId(1, group, 0), FIELD))
+        .filter(first -> pages.findPage(first, 10, 0, nowMillis, () -> ByteString.EMPTY) != null)
+        .count();
   }
 
   private void loadPhoto(SourceCache cache, NodeId product) {

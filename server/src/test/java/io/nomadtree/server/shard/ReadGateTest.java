@@ -56,12 +56,12 @@ final class ReadGateTest {
     simulation.runFor(1);
     List<LockEntry> locks = List.of(new LockEntry(LockKey.ofPartition(NodeId.ROOT), Lock.WRITE));
     holder = lockTable.grant(AttemptKey.getDefaultInstance(), locks, () -> TOKEN);
-    holder.lowestProposal = TOKEN;
+    holder.lowestTimestamp = TOKEN;
   }
 
   @Test
   void passesUnansweredPrepareWhoseProposalThenExceedsTheRead() {
-    holder.lowestProposal = NodeHistory.LATEST;
+    holder.lowestTimestamp = NodeHistory.LATEST;
     long timestamp = leadership.issueTimestamp() + (100L << 22);
 
     CompletableFuture<ReadGate.Admission> read = startRead(timestamp);

@@ -137,7 +137,9 @@ final class MemoryTree implements TreeFacts, TreeEffects {
 
   @Override
   public Subtree getSubtree(NodeId root, long since) {
-    Subtree subtree = new Subtree(new LinkedHashMap<>(), List.of(root), new ArrayList<>());
+    Subtree subtree =
+        new Subtree(
+            new LinkedHashMap<>(), List.of(root), new ArrayList<>(), /* mayHaveChanged= */ true);
     addMembers(root, subtree);
     return subtree;
   }

@@ -58,11 +58,11 @@ final class DeviceLoader {
   void addEvent(HistoryEvent event) {
     switch (event.getKindCase()) {
       case CREDENTIALS -> {
-        recentGrants.add(history.addCredentials(event.getCredentials(), getEarliestTime(event)));
+        recentGrants.add(history.addCredentials(event.getCredentials(), event.getTimeNanos()));
         device.addToken(recentGrants.getLast());
         grantsByTimeNanos.put(event.getTimeNanos(), recentGrants.getLast());
       }
-      case UPLOAD -> addUpload(event.getUpload(), getEarliestTime(event));
+      case UPLOAD -> addUpload(event.getUpload(), event.getTimeNanos());
       case VERDICTS -> {
         long timeNanos = event.getTimeNanos() + event.getUncertaintyNanos();
         event.getVerdicts().getVerdictsList().forEach(verdict -> addVerdict(verdict, timeNanos));
@@ -77,14 +77,14 @@ final class DeviceLoader {
       }
       case REPLICA -> addReplica(event.getReplica());
       case DOWNLOAD -> addDownload(event.getDownload());
-      case READ -> addRead(event.getRead(), event.getUncertaintyNanos());
+      case READ -> addRead(event.getRead());
       case EXPECTED_ERROR -> device.addExpectedError(event.getExpectedError());
       case VIEW -> history.addView(event.getView());
       case STORED_RETRY -> history.addStoredRetry(event.getStoredRetry());
       case ERASURE -> event.getErasure().getRemovalsList().forEach(this::addRemoval);
       case SETTLED_EPOCH -> history.markRetriesSettled(event.getSettledEpoch());
       case EPOCH -> replicaEpoch = event.getEpoch().getEpoch();
-      case KIND_NOT_SET ->
+      case REFERENCE_NANOS, KIND_NOT_SET ->
           throw new IllegalArgumentException(
               "an event of device " + device.getName() + " has an unknown kind");
     }
@@ -264,7 +264,7 @@ final class DeviceLoader {
         new Observation.Replica(
             device.getName(),
             List.copyOf(recentGrants.subList(syncStartGrantsIndex, recentGrants.size())),
-            getEarliestTime(syncStart),
+            syncStart.getTimeNanos(),
             syncStart.getSyncStart().getSubscriptionsList(),
             replica));
     recentGrants.subList(0, recentGrants.size() - 1).clear();
@@ -284,14 +284,12 @@ final class DeviceLoader {
     }
   }
 
-  private void addRead(ReadEvent read, long uncertaintyNanos) {
+  private void addRead(ReadEvent read) {
     if (!history.isCurrentEpoch(read.getEpoch())) {
       return;
     }
     long startTimeNanos =
-        read.getRequest().hasTimestamp()
-            ? Observation.NO_START_TIME
-            : read.getStartTimeNanos() - uncertaintyNanos;
+        read.getRequest().hasTimestamp() ? Observation.NO_START_TIME : read.getStartTimeNanos();
     // A read can outlast the token that it began with.
     long firstTokenNanos =
         Objects.requireNonNullElse(
@@ -302,9 +300,5 @@ final class DeviceLoader {
             List.copyOf(grantsByTimeNanos.tailMap(firstTokenNanos).values()),
             startTimeNanos,
             read));
-  }
-
-  private static long getEarliestTime(HistoryEvent event) {
-    return event.getTimeNanos() - event.getUncertaintyNanos();
   }
 }

@@ -93,7 +93,8 @@ final class RetryOperations {
       case ADD -> effect.getAddBuilder().clearPredictsFallback();
       case EXPECT -> effect.getExpectBuilder().clearPredictsFallback();
       case EXPECT_CHILDREN -> effect.getExpectChildrenBuilder().clearObservedHash();
-      case DELETE -> effect.getDeleteBuilder().clearObservedHash().clearObservedNodes();
+      case DELETE ->
+          effect.getDeleteBuilder().clearObservedHash().clearObservedNodes().clearCoverage();
       case MERGE -> effect.getMergeBuilder().clearObservedHash().clearObservedNodes();
       case ENSURE, MAX, MIN, RESOLVE, KIND_NOT_SET -> {}
     }

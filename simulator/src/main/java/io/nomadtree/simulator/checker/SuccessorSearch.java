@@ -54,6 +54,9 @@ final class SuccessorSearch {
         passedIds
             .map(parent -> Identifiers.getEnsuredId(parent, operation.getEnsure().getName()))
             .forEach(this::checkNotEnded);
+        evaluation.getRedirects().stream()
+            .filter(redirect -> redirect.getFrom().equals(operation.getEnsure().getParent()))
+            .forEach(redirect -> checkChildrenOfSurvivor(tree.getNode(redirect.getTo())));
       }
       case SET, REPOINT, MAX, MIN -> checkWrite(FieldOperation.of(operation).getFact());
       case ADD ->
@@ -96,7 +99,7 @@ final class SuccessorSearch {
     expansion.moves().keySet().forEach(child -> checkWrite(Fact.of(child.getId(), Aspect.PARENT)));
   }
 
-  /** The names below a survivor decide which children a merge combines. */
+  /** The names below a survivor decide what a merge combines and an ensure adopts. */
   private void checkChildrenOfSurvivor(ModelNode survivor) {
     for (ModelNode child : survivor.getAllChildren()) {
       Position atCut = child.findPositionAt(recovery.cut());

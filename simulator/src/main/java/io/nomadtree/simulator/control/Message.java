@@ -12,7 +12,7 @@ import java.util.Map;
  * What the coordinator and a device process tell each other. The process sends {@link Join}, and
  * then answers each of the coordinator's messages with any number of {@link Replied}, {@link
  * Audited}, {@link Synced} and {@link HistoryPart}, followed by {@link PhaseEnd} or {@link
- * Failure}.
+ * Failure}. Until then, the coordinator answers each {@link ReadClock}.
  */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
 public sealed interface Message {
@@ -24,7 +24,7 @@ public sealed interface Message {
    *
    * @param caCertificate the PEM certificates to trust, or empty
    * @param tokens by subject
-   * @param clockUncertaintyMillis 0 if all processes are on one machine
+   * @param isRemote whether the process can be on another machine, and so needs {@link ReadClock}
    */
   record Assignment(
       Workload workload,
@@ -32,7 +32,7 @@ public sealed interface Message {
       List<String> urls,
       String caCertificate,
       Map<String, String> tokens,
-      int clockUncertaintyMillis)
+      boolean isRemote)
       implements Message {}
 
   /** Runs the region's share of a round of the back office. */
@@ -72,6 +72,12 @@ public sealed interface Message {
   /** The next bytes of the history file. */
   @SuppressWarnings("ArrayRecordComponent") // It is only serialized, and never compared.
   record HistoryPart(byte[] bytes) implements Message {}
+
+  /** Asks for the coordinator's clock, by which the events of all processes are ordered. */
+  record ReadClock() implements Message {}
+
+  /** The coordinator's {@link System#nanoTime} after it received a {@link ReadClock}. */
+  record ClockReading(long nanos) implements Message {}
 
   /** The phase is complete, and took {@code cpuSeconds} of the process. */
   record PhaseEnd(double cpuSeconds) implements Message {}

@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.jspecify.annotations.Nullable;
 
@@ -29,10 +30,16 @@ public final class DeviceProcess {
   static final String JOIN_KEY_VARIABLE = "NOMADTREE_JOIN_KEY";
 
   private static final int HISTORY_PART_BYTES = 1 << 20;
+  private static final Duration CLOCK_READING_DELAY = Duration.ofMillis(2);
 
   private final ControlChannel coordinator;
   private final Workspace workspace;
   private final BlockingQueue<Message> phases = new LinkedBlockingQueue<>();
+  private final BlockingQueue<Message.ClockReading> clockReadings = new LinkedBlockingQueue<>();
+
+  private interface Phase<T> {
+    T run() throws IOException, InterruptedException;
+  }
 
   private DeviceProcess(ControlChannel coordinator, Workspace workspace) {
     this.coordinator = coordinator;
@@ -76,7 +83,11 @@ public final class DeviceProcess {
       } catch (EOFException e) {
         throw new IOException("the coordinator ended the run or rejected the join key", e);
       }
-      phases.add(message);
+      if (message instanceof Message.ClockReading reading) {
+        clockReadings.add(reading);
+      } else {
+        phases.add(message);
+      }
     } while (!(message instanceof Message.SendHistory));
   }
 
@@ -92,26 +103,61 @@ public final class DeviceProcess {
   private void runAssignment(Message.Assignment assignment)
       throws IOException, InterruptedException {
     Path historyFile = workspace.resolve("history");
-    try (HistoryFile history = createHistory(historyFile, assignment.clockUncertaintyMillis());
-        RegionDriver region = loadRegion(assignment, history)) {
-      coordinator.send(new Message.PhaseEnd(0));
-      for (Message phase = phases.take();
-          !(phase instanceof Message.SendHistory);
-          phase = phases.take()) {
-        double startCpuSeconds = getCpuSeconds();
-        region.runPhase(phase);
-        coordinator.send(new Message.PhaseEnd(getCpuSeconds() - startCpuSeconds));
+    boolean isRemote = assignment.isRemote();
+    try (HistoryFile history =
+            isRemote
+                ? HistoryFile.create(historyFile, this::readCoordinatorClock)
+                : HistoryFile.create(historyFile);
+        RegionDriver region = runPhase(history, isRemote, () -> loadRegion(assignment, history))) {
+      while (true) {
+        Message phase = phases.take();
+        if (phase instanceof Message.SendHistory) {
+          break;
+        }
+        var _ =
+            runPhase(
+                history,
+                isRemote,
+                () -> {
+                  region.runPhase(phase);
+                  return phase;
+                });
       }
     }
     sendHistory(historyFile);
     coordinator.send(new Message.PhaseEnd(0));
   }
 
-  /** Creates a history whose clock is comparable with those of the run's other processes. */
-  static HistoryFile createHistory(Path file, int clockUncertaintyMillis) throws IOException {
-    return clockUncertaintyMillis == 0
-        ? HistoryFile.create(file)
-        : HistoryFile.create(file, Duration.ofMillis(clockUncertaintyMillis));
+  /** Runs {@code phase}, reports its end, and returns its result. */
+  private <T> T runPhase(HistoryFile history, boolean isRemote, Phase<T> phase)
+      throws IOException, InterruptedException {
+    double startCpuSeconds = getCpuSeconds();
+    T result = isRemote ? runWithClockReadings(history, phase) : phase.run();
+    coordinator.send(new Message.PhaseEnd(getCpuSeconds() - startCpuSeconds));
+    return result;
+  }
+
+  /** The readings before and after {@code phase} order its events with those of other phases. */
+  private static <T> T runWithClockReadings(HistoryFile history, Phase<T> phase)
+      throws IOException, InterruptedException {
+    history.measureTime();
+    CompletableFuture<T> result = new CompletableFuture<>();
+    Parallel.runAll(
+        List.of(
+            () -> result.complete(phase.run()),
+            () -> {
+              while (!result.isDone()) {
+                Thread.sleep(CLOCK_READING_DELAY);
+                history.measureTime();
+              }
+            }));
+    history.measureTime();
+    return result.join();
+  }
+
+  private long readCoordinatorClock() throws IOException, InterruptedException {
+    coordinator.send(new Message.ReadClock());
+    return clockReadings.take().nanos();
   }
 
   private RegionDriver loadRegion(Message.Assignment assignment, HistoryFile history)

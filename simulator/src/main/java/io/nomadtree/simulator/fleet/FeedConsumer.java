@@ -10,7 +10,8 @@ import java.util.concurrent.CountDownLatch;
 
 /** Follows the change feed during a storm, as an order system does. Not thread-safe. */
 final class FeedConsumer {
-  private static final int PAGE_EVENT_COUNT = 2000;
+  /** The limit of the API. On many shards, a page takes nearly the same time at any size. */
+  private static final int PAGE_EVENT_COUNT = 10_000;
 
   /** Short, because the nodes' CPU is measured until the last request has ended. */
   private static final int WAIT_MILLIS = 250;

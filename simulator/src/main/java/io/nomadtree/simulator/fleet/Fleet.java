@@ -21,7 +21,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.atomic.DoubleAdder;
 import java.util.concurrent.atomic.LongAccumulator;
 import java.util.function.Consumer;
@@ -36,6 +38,7 @@ import java.util.stream.Stream;
  */
 final class Fleet {
   private final List<ControlChannel> processes;
+  private final LongSummaryStatistics readingIntervalNanos = new LongSummaryStatistics();
 
   private interface ReplyHandler {
     void handleReply(int processIndex, Message reply) throws IOException;
@@ -48,8 +51,7 @@ final class Fleet {
   /**
    * Sends each process the workload, the cluster's addresses and its tokens. It loads its region.
    */
-  void loadRegions(Testbed testbed, int clockUncertaintyMillis)
-      throws IOException, InterruptedException {
+  void loadRegions(Testbed testbed, boolean isRemote) throws IOException, InterruptedException {
     Path caFile = testbed.cluster().getEndpoint().caFile();
     String caCertificate = caFile == null ? "" : Files.readString(caFile);
     runPhase(
@@ -60,7 +62,7 @@ final class Fleet {
                 testbed.cluster().getUrls(),
                 caCertificate,
                 issueTokens(testbed, index),
-                clockUncertaintyMillis),
+                isRemote),
         (_, _) -> {});
   }
 
@@ -156,10 +158,17 @@ final class Fleet {
   private double exchange(int index, Message message, ReplyHandler handler) throws IOException {
     try {
       processes.get(index).send(message);
+      OptionalLong lastReadingNanos = OptionalLong.empty();
       while (true) {
         switch (processes.get(index).receive()) {
           case Message.PhaseEnd(double cpuSeconds) -> {
             return cpuSeconds;
+          }
+          case Message.ReadClock() -> {
+            long nanos = System.nanoTime();
+            processes.get(index).send(new Message.ClockReading(nanos));
+            lastReadingNanos.ifPresent(last -> addReadingInterval(nanos - last));
+            lastReadingNanos = OptionalLong.of(nanos);
           }
           case Message.Failure(String description) ->
               throw new IOException("device process " + index + " failed: " + description);
@@ -170,6 +179,16 @@ final class Fleet {
       throw new IOException(
           "device process " + index + " ended unexpectedly; --work-dir keeps its log", e);
     }
+  }
+
+  private synchronized void addReadingInterval(long nanos) {
+    readingIntervalNanos.accept(nanos);
+  }
+
+  /** Describes how precisely the events of remote processes can be ordered. */
+  synchronized String describeClockReadings() {
+    return "the device processes read this machine's clock every %.1f ms on average, and %.0f ms at most"
+        .formatted(readingIntervalNanos.getAverage() / 1e6, readingIntervalNanos.getMax() / 1e6);
   }
 
   private static Map<String, String> issueTokens(Testbed testbed, int processIndex) {

@@ -58,15 +58,14 @@ public final class Simulation {
     Testbed testbed = openTestbed();
     Fleet fleet = startFleet();
     Path historyFile = workspace.resolve("coordinator.history");
-    HistoryFile history =
-        workspace.register(
-            DeviceProcess.createHistory(historyFile, options.getClockUncertaintyMillis()));
+    HistoryFile history = workspace.register(HistoryFile.create(historyFile));
     DeviceFactory devices = testbed.createDeviceFactory(history);
 
     progress.startPhase("load", workload.tree().getAccountCount() + " accounts");
     Templates templates = new Templates(devices, new TreeLayout(workload.tree()), "template");
     new TreeLoader(workload, devices).loadSharedNodes(templates);
-    fleet.loadRegions(testbed, options.getClockUncertaintyMillis());
+    boolean isRemote = options.remoteDevices() != null;
+    fleet.loadRegions(testbed, isRemote);
     testbed.installRules(devices);
 
     runHook("afterLoad", options.hooks().afterLoad());
@@ -99,6 +98,8 @@ public final class Simulation {
               failedOrders.size(),
               sharedAudit.countOrdersInInbox(failedOrders),
               sharedAudit.hasExpectedRegions());
+      // The report would be lost if the check ran out of disk space or heap.
+      progress.print(audit.toString());
       int endRound = roundCountBeforeStorm;
       int firstMissedRound = workload.storm().followsEarlierSync() ? endRound - 1 : 0;
       LongToIntFunction getShardId = testbed.cluster().getShardMap()::getShardId;
@@ -108,6 +109,9 @@ public final class Simulation {
               step -> office.getRepricedShare(Math.max(step, firstMissedRound), endRound));
 
       progress.startPhase("check", "replaying the history on the model");
+      if (isRemote) {
+        progress.print(fleet.describeClockReadings());
+      }
       List<Path> historyFiles = new ArrayList<>(fleet.fetchHistories(workspace));
       historyFiles.add(historyFile);
       CheckResult check =

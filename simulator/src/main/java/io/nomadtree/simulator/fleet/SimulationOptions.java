@@ -26,22 +26,6 @@ public record SimulationOptions(
     public static final Hooks NONE = new Hooks(null, null, null);
   }
 
-  /**
-   * Makes the coordinator wait for device processes that the user starts.
-   *
-   * @param clockUncertaintyMillis the largest error of any machine's wall clock
-   */
-  public record RemoteDevices(
-      InetSocketAddress listenAddress, String joinKey, int clockUncertaintyMillis) {
-    public RemoteDevices {
-      if (clockUncertaintyMillis < 1) {
-        throw new IllegalArgumentException(
-            "the clock uncertainty is " + clockUncertaintyMillis + " ms; expected at least 1");
-      }
-    }
-  }
-
-  int getClockUncertaintyMillis() {
-    return remoteDevices == null ? 0 : remoteDevices.clockUncertaintyMillis();
-  }
+  /** Makes the coordinator wait for device processes that the user starts. */
+  public record RemoteDevices(InetSocketAddress listenAddress, String joinKey) {}
 }

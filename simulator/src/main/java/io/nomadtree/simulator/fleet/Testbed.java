@@ -1,6 +1,7 @@
 package io.nomadtree.simulator.fleet;
 
 import io.nomadtree.server.auth.Principal;
+import io.nomadtree.server.cluster.ClusterOrigin;
 import io.nomadtree.server.cluster.ClusterStatus;
 import io.nomadtree.server.cluster.LocalCluster;
 import io.nomadtree.server.cluster.LocalClusterOptions;
@@ -31,7 +32,9 @@ public record Testbed(LocalCluster cluster, Workload workload) {
             .withTls(settings.usesTls())
             .withCpuList(settings.cpuList())
             .withJvmOptions(settings.jvmOptions());
-    LocalCluster cluster = LocalCluster.start(workspace.resolve("cluster"), options);
+    ClusterOrigin origin =
+        settings.usesArchive() ? ClusterOrigin.EMPTY : ClusterOrigin.EMPTY.withArchive(null);
+    LocalCluster cluster = LocalCluster.start(workspace.resolve("cluster"), options, origin);
     workspace.register(cluster::close);
     cluster.awaitWarm();
     return new Testbed(cluster, workload);

@@ -14,7 +14,6 @@ import java.util.List;
  */
 public final class DownloadCache {
   private static final int MAX_CHUNK_BYTES = 16 << 20;
-  private static final int MIN_SHARED_CHANGE_COUNT = 300;
   private static final int MAX_CHANGE_COUNT = 500_000;
 
   private final Cache<ByteString, DecodedChunk> decodedChunks =
@@ -44,7 +43,7 @@ public final class DownloadCache {
       return cached;
     }
     DecodedChunk decoded = DecodedChunk.decode(chunk);
-    return decoded.slices().values().stream().anyMatch(DownloadCache::isShared)
+    return decoded.slices().values().stream().anyMatch(Slice::isShared)
         ? decodedChunks.get(chunk, _ -> decoded)
         : decoded;
   }
@@ -57,7 +56,7 @@ public final class DownloadCache {
     List<Slice> shared = new ArrayList<>();
     List<Slice> deferred = new ArrayList<>();
     for (Slice slice : slices) {
-      if (!isShared(slice)) {
+      if (!slice.isShared()) {
         deferred.add(slice);
       } else if (deferred.stream().anyMatch(slice::overlaps)) {
         return partition.applySlices(slices);
@@ -68,9 +67,5 @@ public final class DownloadCache {
     Partition next =
         shared.isEmpty() ? partition : nextVersions.get(new Transition(partition, shared));
     return deferred.isEmpty() ? next : next.applySlices(deferred);
-  }
-
-  private static boolean isShared(Slice slice) {
-    return slice.getChangeCount() >= MIN_SHARED_CHANGE_COUNT;
   }
 }

@@ -16,6 +16,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -34,9 +35,16 @@ final class Partition {
 
   private final @Nullable Partition previous;
   private final int layerCount;
-  private final Map<NodeId, byte[]> serializedNodes = new HashMap<>();
+  private Map<NodeId, byte[]> serializedNodes = new HashMap<>();
   private final Map<NodeId, List<NodeId>> childIds = new HashMap<>();
   private final Map<NamedEdge, NodeId> namedChildIds = new HashMap<>();
+
+  /**
+   * Field updates that each lookup applies to the previous version. Devices that hold different
+   * versions still share these slices, so a repricing costs none of them a copy of the prices.
+   */
+  private List<Slice> updateSlices = List.of();
+
   private Set<NodeId> externalParents;
   private long digest;
   private int nodeCount;
@@ -71,8 +79,18 @@ final class Partition {
       if (bytes != null) {
         return bytes.length == 0 ? null : parseNode(bytes);
       }
+      List<NodeUpdate> updates = layer.listUpdates(id);
+      if (!updates.isEmpty()) {
+        return updateNode(Objects.requireNonNull(layer.previous).findNode(id), updates);
+      }
     }
     return null;
+  }
+
+  private List<NodeUpdate> listUpdates(NodeId id) {
+    return updateSlices.isEmpty()
+        ? List.of()
+        : updateSlices.stream().flatMap(slice -> slice.listUpdates(id).stream()).toList();
   }
 
   @Nullable Node findChild(NodeId parent, String name) {
@@ -107,17 +125,16 @@ final class Partition {
   }
 
   List<Node> listNodes() {
-    List<Node> nodes = new ArrayList<>();
-    Set<NodeId> visitedIds = new HashSet<>();
+    Set<NodeId> ids = new HashSet<>();
     for (Partition layer = this; layer != null; layer = layer.previous) {
-      layer.serializedNodes.forEach(
-          (id, bytes) -> {
-            if (visitedIds.add(id) && bytes.length > 0) {
-              nodes.add(parseNode(bytes));
-            }
-          });
+      ids.addAll(layer.serializedNodes.keySet());
     }
-    return nodes;
+    return ids.stream().map(this::findNode).filter(Objects::nonNull).toList();
+  }
+
+  /** Returns how many nodes this layer stores itself. */
+  int countOwnNodes() {
+    return serializedNodes.size();
   }
 
   /** Returns the version without the nodes {@code ids}. */
@@ -137,7 +154,16 @@ final class Partition {
       for (Node node : slice.nodes) {
         next.putNode(next.findNode(NodeId.of(node.getId())), node);
       }
-      slice.updates.forEach(next::applyUpdate);
+      for (NodeUpdate update : slice.updates) {
+        Node oldNode = next.findNode(NodeId.of(update.getId()));
+        next.putNode(oldNode, updateNode(oldNode, List.of(update)));
+      }
+    }
+    if (slices.stream().anyMatch(Slice::isShared)
+        && slices.stream().allMatch(Slice::changesOnlyFields)
+        && next.nodeCount == nodeCount) {
+      next.serializedNodes = Map.of();
+      next.updateSlices = slices;
     }
     return next;
   }
@@ -151,24 +177,25 @@ final class Partition {
     return new Partition(flattened);
   }
 
-  private void applyUpdate(NodeUpdate update) {
-    NodeId id = NodeId.of(update.getId());
-    Node oldNode = findNode(id);
+  private static Node updateNode(@Nullable Node oldNode, List<NodeUpdate> updates) {
+    NodeId id = NodeId.of(updates.getFirst().getId());
     if (oldNode == null && !id.isRoot()) {
       // Not CURSOR_INVALID: the SDK would recover with a full download and hide the server's fault.
       throw new NomadtreeException(
           ErrorCode.MALFORMED, "download updates node " + id + ", which the replica lacks");
     }
     Node.Builder node =
-        oldNode == null ? Node.newBuilder().setId(update.getId()) : oldNode.toBuilder();
-    if (update.hasName()) {
-      node.setName(update.getName());
-    }
+        oldNode == null ? Node.newBuilder().setId(id.toBytes()) : oldNode.toBuilder();
     Map<String, Field> fields = new LinkedHashMap<>();
     node.getFieldsList().forEach(field -> fields.put(field.getName(), field));
-    update.getFieldsList().forEach(field -> fields.put(field.getName(), field));
-    fields.values().removeIf(field -> Values.isAbsent(field.getValue()));
-    putNode(oldNode, node.clearFields().addAllFields(fields.values()).build());
+    for (NodeUpdate update : updates) {
+      if (update.hasName()) {
+        node.setName(update.getName());
+      }
+      update.getFieldsList().forEach(field -> fields.put(field.getName(), field));
+      fields.values().removeIf(field -> Values.isAbsent(field.getValue()));
+    }
+    return node.clearFields().addAllFields(fields.values()).build();
   }
 
   private void putNode(@Nullable Node oldNode, Node node) {

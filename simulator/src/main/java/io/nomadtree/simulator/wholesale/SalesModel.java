@@ -16,6 +16,7 @@ import io.nomadtree.client.TransactionBuilder;
 import io.nomadtree.client.view.TreeNode;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Placement;
+import io.nomadtree.core.Values;
 import io.nomadtree.simulator.plan.Distribution;
 import io.nomadtree.simulator.plan.TextGenerator;
 import io.nomadtree.simulator.workload.TreeSettings;
@@ -124,7 +125,9 @@ public final class SalesModel {
     }
     BigDecimal difference =
         getNumber(line, PRICE).multiply(BigDecimal.valueOf((long) quantity - oldQuantity));
-    transaction.set(order.id(), TOTAL, getNumber(order, TOTAL).add(difference));
+    // Without the validation, a total that includes a refused earlier amendment would commit.
+    BigDecimal total = Values.toNumber(transaction.readValidated(order.id(), TOTAL));
+    transaction.set(order.id(), TOTAL, total.add(difference));
     transaction.add(account, BALANCE, difference);
   }
 

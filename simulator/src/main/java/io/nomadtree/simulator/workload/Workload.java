@@ -70,6 +70,7 @@ public record Workload(
       int shardCount,
       int replicaCount,
       boolean usesTls,
+      boolean usesArchive,
       String cpuList,
       List<String> jvmOptions) {
     public ClusterSettings {

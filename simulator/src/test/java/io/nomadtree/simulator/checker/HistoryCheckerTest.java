@@ -26,7 +26,6 @@ import io.nomadtree.protocol.VerdictStatus;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -150,7 +149,7 @@ class HistoryCheckerTest {
         .commit();
     List<HistoryEvent> uncertainEvents =
         history.getEvents().stream()
-            .map(event -> event.toBuilder().setUncertaintyNanos(2).build())
+            .map(event -> event.toBuilder().setUncertaintyNanos(4).build())
             .toList();
     assertThat(reordered.check().violationCount()).isOne();
     assertThat(HistoryChecker.check(uncertainEvents).violations()).isEmpty();
@@ -195,9 +194,9 @@ class HistoryCheckerTest {
   }
 
   @Test
-  void readsFileThatIsTruncatedAtAnyByte(@TempDir Path directory) throws IOException {
+  void readsFileThatIsTruncatedAtAnyByte(@TempDir Path directory) throws Exception {
     Path path = directory.resolve("history");
-    try (HistoryFile file = HistoryFile.create(path, Duration.ofMillis(5))) {
+    try (HistoryFile file = HistoryFile.create(path, () -> 5)) {
       new Scenario(file).addDevice("rep");
     }
     byte[] bytes = Files.readAllBytes(path);

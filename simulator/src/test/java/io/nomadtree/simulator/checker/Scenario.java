@@ -116,7 +116,14 @@ final class Scenario {
   }
 
   Device addDevice(Credentials credentials) {
-    return new Device(credentials.getAuthor(), credentials, ++lastHomeKey);
+    return new Device(history, credentials.getAuthor(), credentials, ++lastHomeKey);
+  }
+
+  /** Adds a device of another process, with an administrator's token. */
+  Device addDevice(String name, HistoryRecorder processHistory) {
+    Credentials credentials =
+        Credentials.newBuilder().setAuthor(name).setAdministrator(true).build();
+    return new Device(processHistory, name, credentials, ++lastHomeKey);
   }
 
   /** Returns a resolve of {@code original}, a first attempt, and replays of its operations. */
@@ -220,15 +227,16 @@ final class Scenario {
     private boolean observesNothing;
     private boolean carriesEast = true;
 
-    private Device(String name, Credentials credentials, long homeKey) {
-      this.recorder = history.openDevice(name, credentials);
+    private Device(
+        HistoryRecorder processHistory, String name, Credentials credentials, long homeKey) {
+      this.recorder = processHistory.openDevice(name, credentials);
       this.credentials = credentials;
       this.homeKey = homeKey;
     }
 
     /** Returns a copy of this store, as from a backup. */
     Device createClone(String name) {
-      Device clone = new Device(name, credentials, homeKey);
+      Device clone = new Device(history, name, credentials, homeKey);
       clone.base = base;
       clone.replica = replica;
       clone.predecessorNonce = predecessorNonce;

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.nomadtree.core.AppliedOperation;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.view.Observations;
+import io.nomadtree.protocol.Coverage;
 import io.nomadtree.protocol.Field;
 import io.nomadtree.protocol.Node;
 import io.nomadtree.protocol.Operation;
@@ -104,6 +105,11 @@ final class ScenarioView implements Observations.View {
   @Override
   public boolean isPositionedByAuthor(NodeId node) {
     return positionedIds.contains(node.toBytes());
+  }
+
+  @Override
+  public Coverage getCoverage(NodeId node) {
+    return Coverage.COVERAGE_UNSPECIFIED;
   }
 
   private Node createNode(ByteString id, ByteString parent) {

@@ -17,6 +17,7 @@ import io.nomadtree.server.archive.ArchiveNames;
 import io.nomadtree.server.archive.ArchiveSettings;
 import io.nomadtree.server.auth.Principal;
 import io.nomadtree.server.backup.BackupFormat;
+import io.nomadtree.server.backup.BaseBackups;
 import io.nomadtree.server.proto.BackupRequest;
 import io.nomadtree.server.restore.Cut;
 import io.nomadtree.server.restore.RestorePlan;
@@ -139,7 +140,7 @@ final class ArchiveScenario {
     Runnable endRestoreFaults = random.nextBoolean() ? startFaults(/* resizes= */ false) : () -> {};
     ArchiveOperator operator = new ArchiveOperator(simulation, cluster, store, endRestoreFaults);
     RestorePlan latest = operator.verifyArchive(Cut.Target.LATEST);
-    long cut = selectCut(former, latest, backupHorizon);
+    long cut = selectCut(former, latest, backupHorizon, countBases(archive));
     History expected = readHistory(former, cut);
     fleet.restoreCluster(
         () ->
@@ -182,14 +183,26 @@ final class ArchiveScenario {
     }
   }
 
-  /** Devices do not retain the work below the backup horizon, so the cut is above that. */
-  private long selectCut(BackupOperator former, RestorePlan latest, long backupHorizon) {
+  private long countBases(Map<String, ByteString> archive) {
+    return archive.keySet().stream()
+        .filter(name -> name.startsWith(ArchiveNames.getEpochDirectory(epoch)))
+        .filter(name -> name.endsWith("/" + BaseBackups.getDescriptorName("")))
+        .count();
+  }
+
+  /**
+   * Devices do not retain the work below the backup horizon, so the cut is above that. The archive
+   * prunes its log from the second base on, also if a fault has kept the horizon from rising.
+   */
+  private long selectCut(
+      BackupOperator former, RestorePlan latest, long backupHorizon, long baseCount) {
+    boolean hasWholeLog = backupHorizon == 0 && baseCount < 2;
     long latestCut = latest.cut().timestamp();
     List<Long> earlierCuts =
         former.listVerdicts(latestCut).stream()
             .map(Verdict::getTimestamp)
             .filter(timestamp -> timestamp > Math.max(firstTimestamp, backupHorizon))
-            .filter(timestamp -> backupHorizon == 0 || timestamp >= latest.base().getEndTimestamp())
+            .filter(timestamp -> hasWholeLog || timestamp >= latest.base().getEndTimestamp())
             .toList();
     count(latest.base().getPageIdsCount() > 0 ? "restoresFromBase" : "restoresFromFounding");
     if (latest.base().getStart().getEpoch() != latest.cut().epoch()) {

@@ -447,8 +447,12 @@ class DeadShardScriptTest {
   private void leaveInDoubt(Consumer<TransactionBuilder> body) {
     SimulatedDevice clerk = addDevice(Principal.createAdministrator("clerk"), 5, "/");
     clerk.getDevice().transact(body);
-    stopReplication(5);
+    // A coordinator that gets no heartbeats through would abort the attempt instead.
+    cluster.setRaftFilter(
+        (_, message) -> message.getGroupId() != 5 || message.getAppend().getEntriesCount() == 0);
     clerk.startSync(SyncSession.Mode.UPLOAD_ONLY, 0);
+    simulation.runFor(100);
+    stopReplication(5);
     simulation.runFor(5000);
     assertThat(cluster.getReplicas()).anyMatch(replica -> replica.getPreparedAttemptCount() > 0);
   }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nomadtree.protocol.FindTransactionsRequest;
 import io.nomadtree.server.inspection.FeedPoll;
+import io.nomadtree.server.proto.FeedPage;
 import io.nomadtree.server.runtime.Transport.Channel;
 import io.nomadtree.simulator.deterministic.TrafficRecorder.Message;
 import java.util.List;
@@ -24,6 +25,7 @@ class OfficeMessageScriptTest extends ShardedTestBase {
   private static final int NODE_COUNT = Integer.getInteger("nomadtree.nodes", 6);
   private static final int SHARD_COUNT = Integer.getInteger("nomadtree.shards", 36);
   private static final int WAIT_SECONDS = 15;
+  private static final int UPLOAD_SIZE = 53;
 
   @Test
   void readOfOneNodeCallsOnlyTheShardsOfItsPath() {
@@ -98,6 +100,55 @@ class OfficeMessageScriptTest extends ShardedTestBase {
     // With the archive, the page waits for the round in progress and for one more.
     assertThat(countMessages(page, Channel.COMMIT))
         .isLessThanOrEqualTo((hasArchive ? 6L : 2L) * NODE_COUNT + 10);
+  }
+
+  @Test
+  void pageOfUploadsListsEachShardOnce() {
+    startCluster(NODE_COUNT, SHARD_COUNT, /* hasArchive= */ false);
+    int uploadCount = SHARD_COUNT / 2;
+    List<SimulatedDevice> devices =
+        IntStream.rangeClosed(1, uploadCount)
+            .mapToObj(shardId -> addDevice("rep" + shardId, shardId))
+            .toList();
+    long position = addOne();
+    for (SimulatedDevice device : devices) {
+      for (int index = 0; index < UPLOAD_SIZE; index++) {
+        device.getDevice().transact(tx -> tx.add(account, "total", 1));
+      }
+      fleet.drain(List.of(device));
+    }
+    int pageSize = uploadCount / 3 * UPLOAD_SIZE;
+
+    List<Message> messages =
+        record(
+            "page of " + pageSize + " events",
+            () ->
+                assertThat(
+                        listTimestamps(
+                            await(createFeedPoll(1, pageSize, 1).readNextPage(position))))
+                    .hasSize(pageSize));
+
+    assertThat(listCalls(messages))
+        .filteredOn(call -> call.rpc().getRequest().getInspection().getFeed().getListsKeys())
+        .extracting(call -> call.rpc().getShardId())
+        .isNotEmpty()
+        .doesNotHaveDuplicates();
+  }
+
+  @Test
+  void pageOfArchivedVerdictsWaitsForNoRunningAttempt() {
+    startCluster(NODE_COUNT, SHARD_COUNT, /* hasArchive= */ true);
+    long position = addOne();
+    long timestamp = addOne();
+    simulation.runFor(5000);
+    cluster.setRaftFilter((_, message) -> message.getGroupId() != 3);
+    office.getDevice().transact(tx -> tx.add(account, "total", 1));
+    office.startSync(0);
+    simulation.runFor(100);
+
+    FeedPage page = simulation.await(createFeedPoll(1, 100, 1).readNextPage(position), 100);
+
+    assertThat(listTimestamps(page)).containsExactly(timestamp);
   }
 
   private List<Message> record(String description, Runnable action) {

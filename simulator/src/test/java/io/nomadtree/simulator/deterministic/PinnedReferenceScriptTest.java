@@ -221,6 +221,7 @@ class PinnedReferenceScriptTest extends ScriptedTestBase {
         operation ->
             operation
                 .getDeleteBuilder()
+                .clearCoverage()
                 .setObservedHash(new DiscardedFacts(List.of(loss)).computeHash()));
   }
 

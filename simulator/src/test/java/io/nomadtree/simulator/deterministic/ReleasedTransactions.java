@@ -28,7 +28,8 @@ final class ReleasedTransactions {
       case ADD -> operation.getAddBuilder().clearPredictsFallback();
       case EXPECT -> operation.getExpectBuilder().clearPredictsFallback();
       case EXPECT_CHILDREN -> operation.getExpectChildrenBuilder().clearObservedHash();
-      case DELETE -> operation.getDeleteBuilder().clearObservedHash().clearObservedNodes();
+      case DELETE ->
+          operation.getDeleteBuilder().clearObservedHash().clearObservedNodes().clearCoverage();
       case MERGE -> operation.getMergeBuilder().clearObservedHash().clearObservedNodes();
       case INSERT, ENSURE, MAX, MIN, RESOLVE, KIND_NOT_SET -> {}
     }

@@ -138,8 +138,13 @@ final class RestoreScenario {
     assertThat(backupOperator.readTree(WHOLE_TREE)).isEqualTo(restored.tree);
     assertThat(backupOperator.listVerdicts(Long.MAX_VALUE)).isEqualTo(restored.verdicts);
     simulation.runFor(1000);
-    assertThat(backupOperator.readTimeline().toMessage().getCorrectionsList())
-        .containsAll(restored.timeline.toMessage().getCorrectionsList());
+    Timeline timeline = backupOperator.readTimeline();
+    // Clocks that return from a step withdraw the corrections since that step.
+    assertThat(timeline.toMessage().getCorrectionsList())
+        .containsAll(
+            restored.timeline.toMessage().getCorrectionsList().stream()
+                .filter(correction -> timeline.findReturn(correction.getFirstTimestamp()).isEmpty())
+                .toList());
     if (drains) {
       work(random.nextInt(10));
       drainAndCheck(failedIds);

@@ -61,6 +61,33 @@ class RetentionScriptTest extends ScriptedTestBase {
     assertInvalid(edit, ErrorCode.HISTORY_PRUNED);
   }
 
+  /** With its history, the edit would be refused, because the delete has removed what it saw. */
+  @Test
+  void doesNotTakeASweptFieldOfAReopenedNodeForUnchanged() {
+    rep.getMonitor().allowPinLoss();
+    share(tx -> tx.set(tx.ensure(acme, "totals"), "count", 1));
+    TransactionId edit = queue(tx -> tx.set(tx.ensure(acme, "totals"), "count", 5));
+    commit(office, tx -> tx.delete(NodeId.ofEnsured(acme, "totals")));
+    runWhileOfficeWorks(80);
+    assertInvalid(edit, ErrorCode.HISTORY_PRUNED);
+  }
+
+  @Test
+  void commitsAnOrderOnAReopenedNodeWhoseFieldsAreSwept() {
+    rep.getMonitor().allowPinLoss();
+    share(tx -> tx.set(tx.ensure(acme, "totals"), "count", 1));
+    TransactionId order =
+        queue(
+            tx -> {
+              NodeId totals = tx.ensure(acme, "totals");
+              tx.add(totals, "count", 1);
+              tx.set(totals, "note", "new");
+            });
+    commit(office, tx -> tx.delete(NodeId.ofEnsured(acme, "totals")));
+    runWhileOfficeWorks(80);
+    assertCommitted(order);
+  }
+
   @Test
   void followsForwardedEnsureAfterThePinEnded() {
     rep.getMonitor().allowPinLoss();

@@ -59,7 +59,7 @@ class RoundTripScriptTest extends ScriptedTestBase {
     simulation.getNetwork().setMinLatencyMillis(ROUND_TRIP_MILLIS / 2);
 
     List<Long> durations = new ArrayList<>();
-    while (durations.size() < 31) {
+    while (durations.size() < 101) {
       queue(
           tx -> {
             tx.insert(account, "", Map.of());

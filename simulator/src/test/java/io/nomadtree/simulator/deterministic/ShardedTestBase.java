@@ -145,7 +145,7 @@ abstract class ShardedTestBase {
         .toList();
   }
 
-  private NodeId insert(TransactionBuilder tx, NodeId parent, String name, int shardId) {
+  final NodeId insert(TransactionBuilder tx, NodeId parent, String name, int shardId) {
     Insert.Builder insert =
         Insert.newBuilder()
             .setParent(parent.toBytes())

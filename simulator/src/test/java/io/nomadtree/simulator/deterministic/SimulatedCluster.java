@@ -132,7 +132,7 @@ final class SimulatedCluster {
     isFounded |=
         programsByNodeId.values().stream()
             .anyMatch(program -> program.core.getTopology().getMap().getVersion() > 0);
-    Transport transport = traffic.wrap(nodeId, RelayTransport.start(nodeId, process, process));
+    Transport transport = RelayTransport.start(nodeId, process, traffic.wrap(nodeId, process));
     RaftReplication replication =
         new RaftReplication(
             nodeId,
@@ -277,6 +277,18 @@ final class SimulatedCluster {
     SimulatedNode node = simulation.addNode(this::startProgram);
     node.start();
     return node.getNodeId();
+  }
+
+  /** Begins what SIGTERM does: the node transfers its leaderships, and then ends. */
+  void stopNode(int nodeId) {
+    Program program = programsByNodeId.get(nodeId);
+    var _ =
+        program
+            .core
+            .getTopology()
+            .stop()
+            .thenCompose(_ -> program.replication.stop())
+            .thenRun(() -> simulation.schedule(simulation.getNode(nodeId)::kill, 1));
   }
 
   /** Cuts the node's power, and keeps its program from starting until {@link #repairNodes}. */

@@ -36,7 +36,8 @@ final class SimulatedOffice {
         new OfficeRuntime(
             executor,
             new Random(process.nextRandomLong()),
-            () -> TimeUnit.MILLISECONDS.toNanos(process.getMonotonicMillis()));
+            () -> TimeUnit.MILLISECONDS.toNanos(process.getMonotonicMillis()),
+            /* maxThreadCount= */ () -> 4);
     endpoints =
         new BackOffice(
                 runtime, core, core.getReadServices(), core.getNotices(), core.getArchiveGate())

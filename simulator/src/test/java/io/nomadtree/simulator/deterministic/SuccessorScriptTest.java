@@ -309,6 +309,23 @@ class SuccessorScriptTest extends ScriptedTestBase {
   }
 
   @Test
+  void forwardedEnsureWaitsIfTheChildThatItAdoptedHasMovedLater() {
+    NodeId[] orders = new NodeId[1];
+    share(tx -> orders[0] = tx.insert(bolt, "orders", Map.of()));
+    TransactionId sale = queue(tx -> tx.add(tx.ensure(acme, "orders"), "stock", 1));
+    commit(office, tx -> tx.merge(acme, bolt));
+    BackupOperator.Backup backup = createBackup();
+    sync(rep);
+    assertThat(getNumber("/east/bolt/orders", "stock")).isEqualTo(1);
+    sync(office);
+    TransactionId move = commit(office, tx -> tx.move(orders[0], NodeId.ROOT));
+
+    restoreAndSyncInOrder(backup, office, rep);
+
+    assertWaitsFor(sale, move);
+  }
+
+  @Test
   void forwardedAdditionDoesNotGoToTheNodeThatWasReopenedLater() {
     NodeId orders = shareEnsured(acme, "orders");
     commit(office, tx -> tx.merge(orders, bolt));

@@ -7,12 +7,14 @@ import io.nomadtree.client.store.DeviceState;
 import io.nomadtree.client.store.MemoryStore;
 import io.nomadtree.client.sync.SyncSession;
 import io.nomadtree.core.NodeId;
+import io.nomadtree.core.Timestamps;
 import io.nomadtree.protocol.Insert;
 import io.nomadtree.protocol.Operation;
 import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.protocol.VerdictStatus;
 import io.nomadtree.server.auth.Principal;
 import io.nomadtree.server.inspection.TokenEndingSource;
+import io.nomadtree.server.proto.HeadersRequest;
 import io.nomadtree.server.proto.InspectionRequest;
 import io.nomadtree.server.proto.RpcMessage;
 import io.nomadtree.server.proto.ShardRequest;
@@ -213,7 +215,16 @@ class SyncMessageScriptTest {
         addDevice(Principal.createAdministrator("clerk"), PRICES_INDEX, "/prices");
     clerk.pinToNode(12);
     fleet.drain(List.of(clerk));
-    // A new leader starts at the ceiling that the clerk's download has logged.
+    // A new leader starts at the logged ceiling. This one outlasts the election, however long.
+    HeadersRequest.Builder read =
+        HeadersRequest.newBuilder()
+            .setMinimumTimestamp(
+                clerk.getDevice().getWatermark() + Timestamps.fromDurationMillis(1000));
+    cluster.call(
+        (node, _) ->
+            node.getReadServices()
+                .router()
+                .callOwner(prices.placementKey(), ShardRequest.newBuilder().setHeaders(read)));
     simulation.getNode(getShardId(PRICES_INDEX)).kill();
     TransactionId repricing = clerk.getDevice().transact(tx -> tx.set(prices, "price", 7)).id();
     clerk.startSync(SyncSession.Mode.UPLOAD_ONLY, 0);
@@ -294,6 +305,29 @@ class SyncMessageScriptTest {
     assertThat(rep.getDevice().findVerdict(order)).isNotNull();
     assertThat(rep.getDevice().getWatermark()).isEqualTo(watermark);
     simulation.getNetwork().heal();
+  }
+
+  @Test
+  void combinesScansOfTheSlowPriceListIntoFewMessages() {
+    populate(12);
+    List<SimulatedDevice> reps = new ArrayList<>();
+    while (reps.size() < 20) {
+      reps.add(addDevice(Principal.createAdministrator("rep-" + keyCount), TERRITORY_INDEX, PATHS));
+      fleet.drain(List.of(reps.getLast()));
+      commit(office, tx -> tx.set(prices, "price-" + reps.size(), 7));
+    }
+    simulation.runFor(1000);
+    int shardId = getShardId(PRICES_INDEX);
+    simulation.getNode(shardId).getProcess().setBulkDelay(200);
+    reps.forEach(device -> device.getDevice().transact(this::addOrder));
+
+    assertThat(cluster.getTraffic().record(() -> fleet.drain(reps)))
+        .filteredOn(message -> message.rpc().getShardId() == shardId)
+        .filteredOn(message -> message.rpc().getRequest().hasScan())
+        .hasSize(reps.size())
+        .filteredOn(message -> !message.sharesMessage())
+        .hasSize(3);
+    simulation.getNode(shardId).getProcess().setBulkDelay(0);
   }
 
   @Test

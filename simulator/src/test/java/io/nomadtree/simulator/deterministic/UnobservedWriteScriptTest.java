@@ -3,10 +3,12 @@ package io.nomadtree.simulator.deterministic;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nomadtree.client.store.MemoryStore;
+import io.nomadtree.core.NodeId;
 import io.nomadtree.protocol.Subscription;
 import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.server.auth.Principal;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** The verdict of a commit lists the operations that replaced data which they had not observed. */
@@ -60,6 +62,64 @@ final class UnobservedWriteScriptTest extends ScriptedTestBase {
             }),
         1,
         2);
+  }
+
+  @Test
+  void readsNoUnchangedSubtreeThatTheViewCarried() {
+    TransactionId deletion = queue(tx -> tx.delete(acme));
+    commit(office, tx -> tx.set(bolt, "stock", 0));
+
+    assertThat(
+            cluster.getTraffic().record(() -> assertUnobserved(deletion)).stream()
+                .map(message -> message.rpc().getRequest().getPrepare().getQuery())
+                .flatMap(query -> query.getSubtreesList().stream()))
+        .isNotEmpty()
+        .allMatch(query -> query.getSince() > 0);
+  }
+
+  @Test
+  void listsADeleteOfACarriedSubtreeThatHasLostAChild() {
+    TransactionId deletion = queue(tx -> tx.delete(acme));
+    commit(office, tx -> tx.delete(contact));
+
+    assertUnobserved(deletion, 0);
+  }
+
+  @Test
+  void listsADeleteOfACarriedSubtreeFromWhichAChildHasMoved() {
+    TransactionId deletion = queue(tx -> tx.delete(acme));
+    commit(office, tx -> tx.move(contact, bolt));
+
+    assertUnobserved(deletion, 0);
+  }
+
+  @Test
+  void listsADeleteOfACarriedSubtreeWhoseChildCameAndWentAfterTheBase() {
+    NodeId[] child = new NodeId[1];
+    queue(tx -> child[0] = tx.insert(acme, "note", Map.of()));
+    upload(rep);
+    TransactionId deletion = queue(tx -> tx.delete(acme));
+    sync(office);
+    commit(office, tx -> tx.delete(child[0]));
+
+    assertUnobserved(deletion, 0);
+  }
+
+  @Test
+  void listsADeleteOfASubtreeThatOnlyItsViewHadMergedAChildInto() {
+    NodeId duplicate = insertOnShard(1, NodeId.ROOT);
+    NodeId[] note = new NodeId[1];
+    NodeId[] survivor = new NodeId[1];
+    share(
+        tx -> {
+          survivor[0] = tx.insert(acme, "notes", Map.of());
+          note[0] = tx.insert(tx.insert(duplicate, "notes", Map.of()), "note", Map.of());
+        });
+    queue(tx -> tx.mergeWithChildren(duplicate, acme));
+    TransactionId deletion = queue(tx -> tx.delete(survivor[0]));
+    commit(office, tx -> tx.delete(note[0]));
+
+    assertUnobserved(deletion, 0);
   }
 
   private void assertUnobserved(TransactionId id, Integer... expectedIndexes) {

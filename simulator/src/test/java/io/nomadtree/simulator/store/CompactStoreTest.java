@@ -21,6 +21,7 @@ import io.nomadtree.protocol.Verdict;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -106,6 +107,39 @@ class CompactStoreTest {
     }
 
     assertThat(partitions.getFirst()).isSameAs(partitions.getLast());
+  }
+
+  @Test
+  void repricingCopiesNoPricesOfADeviceWithItsOwnVersion(@TempDir Path directory) {
+    List<ByteString> chunks =
+        List.of(createPriceList(), reprice(5, "own"), reprice(400, "a"), reprice(300, "b"));
+    CompactStore actual = new CompactStore(cache);
+    Partition partition = Partition.EMPTY;
+    try (DeviceStore expected = SqliteStore.open(directory)) {
+      for (ByteString chunk : chunks) {
+        expected.applyDownload(STATE, List.of(chunk), false);
+        actual.applyDownload(STATE, List.of(chunk), false);
+        Slice slice = cache.decodeChunk(chunk).slices().get(PRICES.placementKey());
+        partition = cache.applySlices(partition, List.of(slice));
+      }
+
+      assertThat(StoreDigests.computeDigest(actual))
+          .isEqualTo(StoreDigests.computeDigest(expected));
+      assertThat(Set.copyOf(actual.getChildren(PRICES)))
+          .isEqualTo(Set.copyOf(expected.getChildren(PRICES)));
+    }
+    assertThat(partition.countOwnNodes()).isZero();
+  }
+
+  private static ByteString reprice(int count, String price) {
+    Changes.Builder changes = Changes.newBuilder();
+    for (int index = 1; index <= count; index++) {
+      changes.addUpdates(
+          NodeUpdate.newBuilder()
+              .setId(new NodeId(7, 7, index).toBytes())
+              .addFields(createField("price", Values.ofText(price))));
+    }
+    return compress(changes);
   }
 
   @ParameterizedTest
