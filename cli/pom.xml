@@ -5,7 +5,7 @@
   <parent>
     <groupId>io.nomadtree</groupId>
     <artifactId>nomadtree-parent</artifactId>
-    <version>0.4.0</version>
+    <version>0.5.0</version>
   </parent>
   <artifactId>nomadtree-cli</artifactId>
 

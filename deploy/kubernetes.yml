@@ -86,7 +86,7 @@ spec:
             matchLabels: {app: nomadtree}
       containers:
         - name: node
-          image: nomadtree:0.4.0
+          image: nomadtree:0.5.0
           # Pod 0 is node 1. Links let the node see renewed certificates.
           command:
             - bash
