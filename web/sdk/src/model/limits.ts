@@ -1,5 +1,5 @@
 /** The input limits of docs/reference/limits.md. The SDK and the server both enforce them. */
-export const PROTOCOL_VERSION = 2;
+export const PROTOCOL_VERSION = 3;
 export const MAX_NAME_BYTES = 255;
 export const MAX_TEXT_BYTES = 1 << 20;
 export const MAX_DECIMAL_LENGTH = 100;

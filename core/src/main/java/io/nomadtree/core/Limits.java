@@ -3,7 +3,7 @@ package io.nomadtree.core;
 /** The input limits of docs/reference/limits.md. The SDK and the server both enforce them. */
 public final class Limits {
   /** Raise it whenever a node of the previous release would misread a sync of this one. */
-  public static final int PROTOCOL_VERSION = 2;
+  public static final int PROTOCOL_VERSION = 3;
 
   /** Devices stay offline across an upgrade, so a node accepts the syncs of earlier SDKs. */
   public static final int OLDEST_PROTOCOL_VERSION = 1;

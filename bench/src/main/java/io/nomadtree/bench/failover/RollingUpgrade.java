@@ -4,6 +4,7 @@ import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.protocol.ClusterMap;
 import io.nomadtree.protocol.ClusterSettings;
 import io.nomadtree.server.cluster.ClusterStatus;
+import io.nomadtree.server.topology.ClusterVersions;
 import io.nomadtree.simulator.device.Parallel;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -12,7 +13,7 @@ import java.util.Map;
 
 /** Upgrades to the build of {@code bench/next-release.patch}, with a rollback on the way. */
 final class RollingUpgrade extends Drill {
-  private static final int NEXT_VERSION = 1;
+  private static final int NEXT_VERSION = ClusterVersions.MAX_VERSION + 1;
   private static final String MESSAGE_LINE = "Read a message of the next release";
   private static final String ENTRY_LINE = "Read a log entry of the next release";
 

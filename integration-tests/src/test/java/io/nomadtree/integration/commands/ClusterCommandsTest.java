@@ -131,10 +131,10 @@ class ClusterCommandsTest {
         .contains("--replicas=3", "--replace-after=3600s");
     assertThat(
             runCommand("cluster", "upgrade", "finalize", "--data-dir=" + directory).assertSuccess())
-        .contains("Cluster version 0 is active.");
+        .contains("Cluster version 1 is active.");
     assertThat(
             runCommand("cluster", "upgrade", "status", "--data-dir=" + directory).assertSuccess())
-        .contains("Node 3 supports version 0.");
+        .contains("Node 3 supports version 1.");
     assertThat(runOnCluster("split", "--shard=1").assertSuccess()).contains("Shard 2 now has");
     assertThat(runOnCluster("add-node", "--zone=east").assertSuccess()).contains("node 4: https");
     assertThat(runOnCluster("drain", "--node=1").assertSuccess()).contains("Node 1 is removed");

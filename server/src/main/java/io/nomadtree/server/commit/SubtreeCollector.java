@@ -61,7 +61,7 @@ final class SubtreeCollector {
               + " has too many facts to compare with the author's view;"
               + " sync and make the operation again, or delete the subtree in parts");
     }
-    hasChanges |= stored.getHasRemovedChild();
+    hasChanges |= !stored.getHasAllChildren();
     List<NodeId> linkedChildren = stored.getLinkedChildrenList().stream().map(NodeId::of).toList();
     tree.requireHistories(linkedChildren);
     for (NodeId child : linkedChildren) {

@@ -14,6 +14,7 @@ import io.nomadtree.server.proto.FeedQuery;
 import io.nomadtree.server.proto.InspectionRequest;
 import io.nomadtree.server.proto.StoredTransaction;
 import io.nomadtree.server.proto.TransactionIdList;
+import io.nomadtree.server.rpc.ClusterVersion;
 import io.nomadtree.server.rpc.Futures;
 import io.nomadtree.server.rpc.MissingShards;
 import io.nomadtree.server.runtime.MemoryBudget;
@@ -251,6 +252,10 @@ record ClusterAccess(
                 InspectionRequest.newBuilder()
                     .setFirstAttempts(TransactionIdList.newBuilder().addAllIds(shardIds)),
             response -> response.getFirstAttempts().getIdsList());
+  }
+
+  ClusterVersion getClusterVersion() {
+    return reads.router().getClusterVersion();
   }
 
   void sleep(long millis) {

@@ -263,7 +263,7 @@ final class DraftTree implements ReferenceTrial.View {
 
   @Override
   public Coverage getCoverage(NodeId node) {
-    return snapshot.hasTruncatedListing(node) ? Coverage.TRUNCATED_SUBTREE : Coverage.WHOLE_SUBTREE;
+    return snapshot.getCoverage(node);
   }
 
   private boolean holdsSlot(NodeId node, Slot slot) {

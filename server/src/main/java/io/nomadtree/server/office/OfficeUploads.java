@@ -38,7 +38,8 @@ record OfficeUploads(ClusterAccess access) {
   List<Verdict> uploadTransactions(List<Transaction> transactions) {
     SyncRequest request =
         SyncRequest.newBuilder()
-            .setProtocolVersion(Limits.PROTOCOL_VERSION)
+            // The office writes only what the active cluster version has.
+            .setProtocolVersion(Limits.OLDEST_PROTOCOL_VERSION)
             .setHomeKey(transactions.getFirst().getId().getHomeKey())
             .setSkipDownload(true)
             .build();

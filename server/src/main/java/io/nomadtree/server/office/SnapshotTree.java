@@ -3,6 +3,7 @@ package io.nomadtree.server.office;
 import com.google.protobuf.ByteString;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Values;
+import io.nomadtree.protocol.Coverage;
 import io.nomadtree.protocol.Node;
 import io.nomadtree.protocol.ReadRequest;
 import io.nomadtree.protocol.ReadResponse;
@@ -13,6 +14,7 @@ import io.nomadtree.server.proto.ChildQuery;
 import io.nomadtree.server.proto.ComparisonQuery;
 import io.nomadtree.server.proto.InspectionRequest;
 import io.nomadtree.server.proto.NodeChange;
+import io.nomadtree.server.rpc.ClusterVersion;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -218,8 +220,14 @@ final class SnapshotTree {
     }
   }
 
-  boolean hasTruncatedListing(NodeId node) {
-    return truncatedListings.containsKey(node);
+  /** Returns how much of the subtree of {@code node} has been read for its delete. */
+  Coverage getCoverage(NodeId node) {
+    if (!cluster.getClusterVersion().isActive(ClusterVersion.RELEASE_0_5)) {
+      return Coverage.COVERAGE_UNSPECIFIED;
+    }
+    return truncatedListings.containsKey(node)
+        ? Coverage.TRUNCATED_SUBTREE
+        : Coverage.WHOLE_SUBTREE;
   }
 
   /** Only the operation that discards a subtree may see a part of a node's children. */

@@ -41,11 +41,13 @@ public final class ShardRouter {
   /** Updated under its own lock. */
   private final AtomicReference<ShardMap> shardMap;
 
+  private final AtomicReference<ClusterVersion> clusterVersion;
   private final IntConsumer callListener;
 
   public ShardRouter(int nodeId, ShardMap shardMap, Environment environment, Transport transport) {
     this.nodeId = nodeId;
     this.shardMap = new AtomicReference<>(shardMap);
+    clusterVersion = new AtomicReference<>(new ClusterVersion(0, 0));
     this.environment = environment;
     scheduler = environment.createScheduler("router");
     calls = new LeaderCalls(nodeId, environment, scheduler, transport);
@@ -59,6 +61,7 @@ public final class ShardRouter {
     scheduler = base.scheduler;
     calls = base.calls;
     shardMap = base.shardMap;
+    clusterVersion = base.clusterVersion;
     this.callListener = callListener;
   }
 
@@ -70,6 +73,14 @@ public final class ShardRouter {
   /** Returns the current map. Group keys and address their shards with the same instance. */
   public ShardMap getShardMap() {
     return Objects.requireNonNull(shardMap.get());
+  }
+
+  public ClusterVersion getClusterVersion() {
+    return Objects.requireNonNull(clusterVersion.get());
+  }
+
+  public void setClusterVersion(ClusterVersion latest) {
+    clusterVersion.set(latest);
   }
 
   /** Replaces the map with a later one, and keeps the splits that shards have reported. */

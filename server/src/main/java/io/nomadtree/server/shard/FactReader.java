@@ -244,7 +244,7 @@ final class FactReader {
 
   private void readSubtree(SinceQuery query) {
     NodeId root = NodeId.of(query.getNode());
-    SubtreeFact.Builder subtree = SubtreeFact.newBuilder();
+    SubtreeFact.Builder subtree = SubtreeFact.newBuilder().setHasAllChildren(true);
     Deque<Visit> stack = new ArrayDeque<>();
     if (reader.getLiveHeader(root, NodeHistory.LATEST) == null) {
       // The chunk can reopen it before it deletes it.
@@ -265,7 +265,7 @@ final class FactReader {
       Edge edge = stack.element().children.next();
       NodeId child = edge.child();
       if (!edge.isPresent()) {
-        subtree.setHasRemovedChild(true);
+        subtree.setHasAllChildren(false);
       } else if (child.placementKey() == root.placementKey()) {
         stack.push(visitSubtreeNode(child, query.getSince(), subtree));
       } else {

@@ -25,6 +25,7 @@ import io.nomadtree.server.proto.CursorState;
 import io.nomadtree.server.proto.ShardRequest;
 import io.nomadtree.server.proto.UploadRequest;
 import io.nomadtree.server.proto.UploadResponse;
+import io.nomadtree.server.rpc.ClusterVersion;
 import io.nomadtree.server.rpc.Futures;
 import io.nomadtree.server.runtime.StageEvent;
 import io.nomadtree.server.shard.Epochs;
@@ -105,6 +106,14 @@ final class Sync {
               + Limits.OLDEST_PROTOCOL_VERSION
               + " to "
               + Limits.PROTOCOL_VERSION);
+    }
+    // The home shard's leader can be any node, and would give an unknown field a failed verdict.
+    if (version == Limits.PROTOCOL_VERSION
+        && resources.services().router().getClusterVersion().supported()
+            < ClusterVersion.RELEASE_0_5) {
+      throw Futures.createUnavailable(
+          "protocol_version %d needs release 0.5.0 on all nodes; see 'nomadtree cluster upgrade status'"
+              .formatted(version));
     }
     if (request.getHomeKey() == 0) {
       throw new NomadtreeException(ErrorCode.MALFORMED, "home_key must not be 0");

@@ -6,6 +6,7 @@ import io.nomadtree.protocol.ClusterMapOrBuilder;
 import io.nomadtree.protocol.ClusterNode;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.server.proto.NodeReport;
+import io.nomadtree.server.rpc.ClusterVersion;
 import io.nomadtree.server.rpc.Futures;
 import java.util.List;
 import java.util.Map;
@@ -21,7 +22,7 @@ public final class ClusterVersions {
    * The highest version of this release. Raise it with each format that the previous release cannot
    * read, and write that format only once the map's {@code active_cluster_version} has reached it.
    */
-  public static final int MAX_VERSION = 0;
+  public static final int MAX_VERSION = ClusterVersion.RELEASE_0_5;
 
   private ClusterVersions() {}
 
@@ -34,6 +35,18 @@ public final class ClusterVersions {
                     ? ClusterMaps.hasReplicaOn(map, node.getId())
                     : node.getState() != ClusterNode.State.REMOVED)
         .toList();
+  }
+
+  static ClusterVersion getVersion(ClusterMap map) {
+    int active = map.getActiveClusterVersion();
+    int supported =
+        listMembers(map).stream().mapToInt(ClusterNode::getMaxClusterVersion).min().orElse(0);
+    return new ClusterVersion(active, Math.max(active, supported));
+  }
+
+  /** A new cluster has no earlier release to return to. */
+  static void initializeVersion(ClusterMap.Builder firstMap, int version) {
+    firstMap.setActiveClusterVersion(version).getSettingsBuilder().setClusterVersion(version);
   }
 
   /** Throws unless the release of {@code self} may run with {@code map}. */

@@ -122,6 +122,9 @@ final class Controller {
     // After an override of the rejoin rule, other nodes can know a later map than this group.
     ClusterMap known = topology.getMap();
     ClusterMap.Builder next = (known.getVersion() > map.getVersion() ? known : map).toBuilder();
+    if (next.getVersion() == 0) {
+      ClusterVersions.initializeVersion(next, topology.getMaxClusterVersion());
+    }
     long deadTicks = next.getSettings().getReplaceAfterSeconds() * TICKS_PER_SECOND;
     for (ClusterNode.Builder node : next.getNodesBuilderList()) {
       ReceivedReport received = reportsByNodeId.get(node.getId());

@@ -18,6 +18,7 @@ import io.nomadtree.server.proto.TopologyMessage;
 import io.nomadtree.server.replication.proto.GroupConfiguration;
 import io.nomadtree.server.replication.proto.GroupPlacement;
 import io.nomadtree.server.rpc.ClientSequences;
+import io.nomadtree.server.rpc.ClusterVersion;
 import io.nomadtree.server.rpc.ShardRouter;
 import io.nomadtree.server.runtime.Scheduler;
 import io.nomadtree.server.runtime.Transport;
@@ -83,7 +84,22 @@ public final class Topology {
     router =
         new ShardRouter(
             node.getId(), ClusterMaps.toShardMap(map), node.environment(), node.transport());
+    router.setClusterVersion(ClusterVersions.getVersion(map));
     announce(map);
+    if (node.foundsCluster() && node.replication().listStoredGroupIds().isEmpty()) {
+      announceFoundingVersion();
+    }
+  }
+
+  /** The first map will have this version, and shards can serve before that. */
+  private void announceFoundingVersion() {
+    if (map.getVersion() == 0) {
+      router.setClusterVersion(new ClusterVersion(getMaxClusterVersion(), getMaxClusterVersion()));
+    }
+  }
+
+  int getMaxClusterVersion() {
+    return node.self().getMaxClusterVersion();
   }
 
   /** Starts the node's replicas, with the state machine of {@code shardFactory} for each shard. */
@@ -114,6 +130,9 @@ public final class Topology {
   public CompletableFuture<Void> foundCluster() {
     return CompletableFuture.runAsync(
         () -> {
+          if (!isFounded) {
+            announceFoundingVersion();
+          }
           isFounded = true;
           reconcileReplicas(replicas.join());
         },
@@ -239,6 +258,7 @@ public final class Topology {
       store.save(committed);
       ClusterVersions.checkSupported(committed, node.self());
       router.updateShardMap(ClusterMaps.toShardMap(committed));
+      router.setClusterVersion(ClusterVersions.getVersion(committed));
       announce(committed);
       placements = ClusterMaps.toPlacements(committed);
       map = committed;

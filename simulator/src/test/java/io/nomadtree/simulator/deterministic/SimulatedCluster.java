@@ -29,6 +29,7 @@ import io.nomadtree.server.simulation.Simulation;
 import io.nomadtree.server.sync.NodeCore;
 import io.nomadtree.server.sync.NodeSettings;
 import io.nomadtree.server.topology.ClusterMaps;
+import io.nomadtree.server.topology.ClusterVersions;
 import io.nomadtree.server.topology.NodeResources;
 import java.util.Comparator;
 import java.util.List;
@@ -55,7 +56,7 @@ final class SimulatedCluster {
   private record Program(SimulatedProcess process, NodeCore core, RaftReplication replication) {}
 
   private final Simulation simulation;
-  private int maxClusterVersion;
+  private int maxClusterVersion = ClusterVersions.MAX_VERSION;
   private final ClusterMap foundingMap;
   private NodeSettings settings;
   private Function<SimulatedProcess, ArchiveSettings> archive;
@@ -174,6 +175,13 @@ final class SimulatedCluster {
     settings =
         new NodeSettings(settings.retention(), settings.cacheBytes(), value)
             .withRestoreTarget(settings.isRestoreTarget());
+  }
+
+  /** Founds the cluster at version 0, as release 0.4.0 did. Call it before the simulation runs. */
+  void foundAtVersionZero() {
+    maxClusterVersion = 0;
+    simulation.getNodes().forEach(SimulatedNode::kill);
+    simulation.getNodes().forEach(SimulatedNode::start);
   }
 
   /** For the nodes that start from now on. */
