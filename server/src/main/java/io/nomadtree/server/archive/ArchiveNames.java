@@ -1,8 +1,11 @@
 package io.nomadtree.server.archive;
 
+import io.nomadtree.server.objectstore.ObjectStore;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Locale;
 import java.util.OptionalInt;
+import java.util.concurrent.CompletableFuture;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -19,6 +22,7 @@ import java.util.regex.Pattern;
  */
 public final class ArchiveNames {
   private static final Pattern EPOCH_DIRECTORY = Pattern.compile("epoch-([0-9]{1,10})/");
+  private static final Pattern NUMBERED = Pattern.compile(".*/([0-9]{1,10}/|[0-9]{15})");
   private static final long MANIFESTS_PER_GROUP = 10_000;
   private static final long POSITIONS_PER_GROUP = 100_000;
 
@@ -69,6 +73,16 @@ public final class ArchiveNames {
 
   public static String getSegmentName(int epoch, int shardId, long firstPosition) {
     return getSegmentDirectory(epoch, shardId) + formatNumber(firstPosition, POSITIONS_PER_GROUP);
+  }
+
+  /**
+   * Yields the shards, groups, manifests or segments in {@code directory}, without the files of
+   * other programs.
+   */
+  public static CompletableFuture<List<String>> listNumbered(ObjectStore store, String directory) {
+    return store
+        .listDirectory(directory)
+        .thenApply(names -> names.stream().filter(NUMBERED.asMatchPredicate()).toList());
   }
 
   /** Returns the number of a manifest, the position of a segment, or the ID of a shard. */

@@ -8,6 +8,7 @@ import io.nomadtree.server.rpc.Futures;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /** Finds the end of an epoch's manifests. */
 public final class Manifests {
@@ -22,12 +23,22 @@ public final class Manifests {
   private Manifests() {}
 
   public static CompletableFuture<Last> findLast(ObjectStore store, int epoch) {
-    return store
-        .listDirectory(ArchiveNames.getManifestDirectory(epoch))
-        .thenCompose(groups -> findLastNumber(store, groups))
+    return findLastNumber(store, epoch)
         .thenCompose(
             number ->
                 findIntact(store, epoch, number).thenApply(intact -> new Last(number, intact)));
+  }
+
+  /** Yields 0 if the epoch has no manifest. */
+  public static CompletableFuture<Long> findFirstNumber(ObjectStore store, int epoch) {
+    return ArchiveNames.listNumbered(store, ArchiveNames.getManifestDirectory(epoch))
+        .thenCompose(groups -> findNumber(store, groups, List::getFirst));
+  }
+
+  /** Yields 0 if the epoch has no manifest. */
+  public static CompletableFuture<Long> findLastNumber(ObjectStore store, int epoch) {
+    return ArchiveNames.listNumbered(store, ArchiveNames.getManifestDirectory(epoch))
+        .thenCompose(groups -> findNumber(store, groups.reversed(), List::getLast));
   }
 
   /** Fails with a {@link DamagedObjectException} if the manifest is missing or damaged. */
@@ -37,18 +48,19 @@ public final class Manifests {
         .thenApply(content -> ArchiveFormat.decodeManifest(name, content));
   }
 
-  /** A write that has failed can leave an empty group in a file system. */
-  private static CompletableFuture<Long> findLastNumber(ObjectStore store, List<String> groups) {
+  /** Selects a manifest of the first group that has any. A failed write can leave an empty one. */
+  private static CompletableFuture<Long> findNumber(
+      ObjectStore store, List<String> groups, Function<List<String>, String> selector) {
     if (groups.isEmpty()) {
       return CompletableFuture.completedFuture(0L);
     }
-    return store
-        .listDirectory(groups.getLast())
+    return ArchiveNames.listNumbered(store, groups.getFirst())
         .thenCompose(
             names ->
                 names.isEmpty()
-                    ? findLastNumber(store, groups.subList(0, groups.size() - 1))
-                    : CompletableFuture.completedFuture(ArchiveNames.parseNumber(names.getLast())));
+                    ? findNumber(store, groups.subList(1, groups.size()), selector)
+                    : CompletableFuture.completedFuture(
+                        ArchiveNames.parseNumber(selector.apply(names))));
   }
 
   private static CompletableFuture<ArchiveManifest> findIntact(

@@ -158,7 +158,10 @@ final class SegmentUploader {
             segment ->
                 segment.isEmpty()
                     ? CompletableFuture.completedFuture(false)
-                    : compareSegment(segment.get()).thenApply(_ -> true),
+                    : store
+                        .syncObject(name)
+                        .thenComposeAsync(_ -> compareSegment(segment.get()), leadership)
+                        .thenApply(_ -> true),
             leadership);
   }
 

@@ -100,11 +100,15 @@ public record AttachmentStore(ObjectStore objects) {
    */
   public int completeUpload(UploadName name, Attachment attachment, TransactionId transaction) {
     if (listUploads(attachment).contains(name)) {
+      await(objects.syncObject(name.getManifestName()));
       return attachment.size();
     }
     AttachmentManifest.Builder manifest = createManifest(attachment, transaction);
     int end = 0;
     for (String partName : await(objects.listDirectory(name.getPartDirectory()))) {
+      if (!name.equals(UploadName.find(partName))) {
+        continue;
+      }
       Part part = UploadName.parsePart(partName);
       if (part.getStart() <= end && end < part.getEnd() && part.getEnd() <= attachment.size()) {
         manifest.addParts(part);
@@ -117,6 +121,9 @@ public record AttachmentStore(ObjectStore objects) {
         await(ObjectStores.deleteDirectory(objects, name.getPartDirectory(), Runnable::run));
       }
       checkUploadedHash(attachment, hash);
+      for (Part part : manifest.getPartsList()) {
+        await(objects.syncObject(name.getPartName(part)));
+      }
       await(objects.putObjectIfAbsent(name.getManifestName(), manifest.build().toByteString()));
     }
     return end;

@@ -6,9 +6,9 @@ import io.nomadtree.server.runtime.DurableFiles;
 import java.io.IOException;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
-import java.nio.file.DirectoryNotEmptyException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -26,7 +26,7 @@ import java.util.concurrent.CompletableFuture;
  * files are in the top directory, so that one listing finds all that killed writers have left.
  *
  * <p>The top directory is never created, so a file system that is not mounted is unavailable, and
- * does not look like an empty store.
+ * does not look like an empty store. The same holds for a symbolic link without a target.
  */
 public final class DirectoryObjectStore extends BlockingObjectStore {
   /** A concurrent delete can remove a write's temporary file, or its empty target directory. */
@@ -34,11 +34,22 @@ public final class DirectoryObjectStore extends BlockingObjectStore {
 
   private static final String TEMPORARY_SUFFIX = ".partial";
 
+  /** Makes the entries of a directory durable. */
+  interface DirectorySyncer {
+    void syncDirectory(Path directory) throws IOException;
+  }
+
   private final Path root;
+  private final DirectorySyncer syncer;
 
   public DirectoryObjectStore(Path root) {
+    this(root, DurableFiles::syncDirectory);
+  }
+
+  DirectoryObjectStore(Path root, DirectorySyncer syncer) {
     super(root.toString());
     this.root = root.toAbsolutePath();
+    this.syncer = syncer;
   }
 
   @Override
@@ -59,29 +70,58 @@ public final class DirectoryObjectStore extends BlockingObjectStore {
     try {
       return Optional.of(UnsafeByteOperations.unsafeWrap(Files.readAllBytes(root.resolve(name))));
     } catch (NoSuchFileException e) {
-      checkRootExists();
+      checkReachable(root.resolve(name));
       return Optional.empty();
     }
   }
 
   @Override
   List<String> list(String directory) throws IOException {
-    checkRootExists();
+    checkReachable(root.resolve(directory));
     return listEntries(directory, Integer.MAX_VALUE);
   }
 
   @Override
   void delete(String name) throws IOException {
-    checkRootExists();
     Path file = root.resolve(name);
+    checkReachable(file);
     Files.deleteIfExists(file);
-    try {
-      for (Path path = getParent(file); !path.equals(root); path = getParent(path)) {
-        Files.deleteIfExists(path);
+    // An earlier attempt can have been killed before its sync, or have removed the directories.
+    for (Path path = getParent(file); ; path = getParent(path)) {
+      try {
+        syncer.syncDirectory(path);
+        if (path.equals(root) || !deleteIfEmpty(path)) {
+          return;
+        }
+      } catch (NoSuchFileException e) {
+        checkRootExists();
       }
-    } catch (DirectoryNotEmptyException e) {
-      // Other objects keep this directory and those above it.
     }
+  }
+
+  /** Returns false for a directory with entries, a symbolic link and a mount point. */
+  private static boolean deleteIfEmpty(Path directory) throws IOException {
+    if (Files.isSymbolicLink(directory)) {
+      return false;
+    }
+    try {
+      Files.deleteIfExists(directory);
+      return true;
+    } catch (FileSystemException e) {
+      return false;
+    }
+  }
+
+  @Override
+  public CompletableFuture<Void> syncObject(String name) {
+    Path file = root.resolve(ObjectNames.checkName(name));
+    return submitRequest(
+            "sync " + name,
+            () -> {
+              syncParents(file);
+              return true;
+            })
+        .thenAccept(_ -> {});
   }
 
   @Override
@@ -98,7 +138,7 @@ public final class DirectoryObjectStore extends BlockingObjectStore {
         Files.deleteIfExists(file);
       }
     }
-    DurableFiles.syncDirectory(root);
+    syncer.syncDirectory(root);
     return true;
   }
 
@@ -124,10 +164,15 @@ public final class DirectoryObjectStore extends BlockingObjectStore {
       Files.deleteIfExists(temporaryFile);
     }
     // Another writer can have created the file or a directory, and have stopped before its sync.
-    for (Path path = file; !path.equals(root); path = getParent(path)) {
-      DurableFiles.syncDirectory(getParent(path));
-    }
+    syncParents(file);
     return isWritten;
+  }
+
+  /** The content of a file is durable before it has its name. */
+  private void syncParents(Path file) throws IOException {
+    for (Path path = file; !path.equals(root); path = getParent(path)) {
+      syncer.syncDirectory(getParent(path));
+    }
   }
 
   private void createDirectories(Path directory) throws IOException {
@@ -162,6 +207,16 @@ public final class DirectoryObjectStore extends BlockingObjectStore {
       // A directory without objects is empty.
     }
     return entries;
+  }
+
+  /** Throws if the absence of {@code target} would say nothing about its objects. */
+  private void checkReachable(Path target) throws IOException {
+    checkRootExists();
+    for (Path path = target; !path.equals(root) && !Files.exists(path); path = getParent(path)) {
+      if (Files.isSymbolicLink(path)) {
+        throw new IOException("the symbolic link " + path + " has no target");
+      }
+    }
   }
 
   private void checkRootExists() throws IOException {

@@ -81,6 +81,11 @@ public final class EncryptedObjectStore implements ObjectStore {
   }
 
   @Override
+  public CompletableFuture<Void> syncObject(String name) {
+    return store.syncObject(name);
+  }
+
+  @Override
   public CompletableFuture<Void> deleteObject(String name) {
     return store.deleteObject(name);
   }

@@ -35,7 +35,15 @@ public interface ObjectStore extends AutoCloseable {
    */
   CompletableFuture<List<String>> listDirectory(String directory);
 
-  /** Succeeds also if the object does not exist. */
+  /**
+   * Makes an object durable that a read or a listing has found. Its writer can have been killed
+   * before its write completed.
+   */
+  default CompletableFuture<Void> syncObject(String name) {
+    return CompletableFuture.completedFuture(null);
+  }
+
+  /** Succeeds also if the object does not exist. Its absence is then durable. */
   CompletableFuture<Void> deleteObject(String name);
 
   /**

@@ -24,6 +24,11 @@ public record ArchiveReader(
     return awaiter.await(store.listDirectory(directory));
   }
 
+  /** See {@link ArchiveNames#listNumbered}. */
+  List<String> listNumbered(String directory) {
+    return awaiter.await(ArchiveNames.listNumbered(store, directory));
+  }
+
   /** Throws a {@link DamagedObjectException} if the object is missing or damaged. */
   <T> T readObject(String name, BiFunction<String, ByteString, T> decoder) {
     return decoder.apply(name, awaiter.await(ObjectStores.getRequiredObject(store, name)));

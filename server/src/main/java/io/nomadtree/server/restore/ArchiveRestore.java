@@ -78,6 +78,9 @@ public final class ArchiveRestore {
   /** The cluster repeats them before it serves. */
   void addErasures() {
     for (String name : reader.listDirectory(ErasureArchive.DIRECTORY)) {
+      if (!name.matches(".*/[0-9a-f]{16}")) {
+        continue;
+      }
       loader.addErasure(
           reader.readObject(
               name, (_, content) -> Messages.parse(ErasureDocument.parser(), content)));
@@ -116,7 +119,7 @@ public final class ArchiveRestore {
     RestorePlan.EpochLog log = plan.logs().getLast();
     int cutEpoch = plan.cut().epoch();
     List<LogScanner.Block> blocks = new ArrayList<>(log.blocks());
-    for (String directory : reader.listDirectory(ArchiveNames.getSegmentDirectory(cutEpoch))) {
+    for (String directory : reader.listNumbered(ArchiveNames.getSegmentDirectory(cutEpoch))) {
       int shardId = (int) ArchiveNames.parseNumber(directory);
       new LogScanner(reader, cutEpoch, shardId, blocks)
           .scanSegments(LogScanner.getNextPosition(log.end(), shardId), LogScanner.UNLIMITED)

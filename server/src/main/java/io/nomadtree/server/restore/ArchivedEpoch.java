@@ -71,12 +71,12 @@ final class ArchivedEpoch {
   }
 
   private static Optional<ArchivedEpoch> openEpoch(ArchiveReader reader, int epoch) {
-    List<String> groups = reader.listDirectory(ArchiveNames.getManifestDirectory(epoch));
-    if (groups.isEmpty()) {
+    long firstNumber = reader.awaiter().await(Manifests.findFirstNumber(reader.store(), epoch));
+    if (firstNumber == 0) {
       return Optional.empty();
     }
-    long firstNumber = ArchiveNames.parseNumber(reader.listDirectory(groups.getFirst()).getFirst());
-    long lastNumber = ArchiveNames.parseNumber(reader.listDirectory(groups.getLast()).getLast());
+    long lastNumber = reader.awaiter().await(Manifests.findLastNumber(reader.store(), epoch));
+
     DamagedObjectException damage = null;
     for (long number = lastNumber;
         number >= Math.max(firstNumber, lastNumber - MAX_DAMAGED_MANIFESTS);

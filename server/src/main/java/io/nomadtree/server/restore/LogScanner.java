@@ -68,7 +68,7 @@ final class LogScanner {
   Optional<Damage> scanSegments(long firstPosition, long endPosition) {
     position = firstPosition;
     try {
-      for (String group : reader.listDirectory(ArchiveNames.getSegmentDirectory(epoch, shardId))) {
+      for (String group : reader.listNumbered(ArchiveNames.getSegmentDirectory(epoch, shardId))) {
         String name = ArchiveNames.getSegmentName(epoch, shardId, position);
         if (position < endPosition && (name.startsWith(group) || name.compareTo(group) < 0)) {
           scanGroup(group, endPosition);
@@ -87,7 +87,7 @@ final class LogScanner {
 
   private void scanGroup(String group, long endPosition) {
     List<Long> positions =
-        reader.listDirectory(group).stream()
+        reader.listNumbered(group).stream()
             .map(ArchiveNames::parseNumber)
             .filter(listed -> listed >= position && listed < endPosition)
             .toList();

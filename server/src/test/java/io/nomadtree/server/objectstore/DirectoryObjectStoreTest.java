@@ -12,6 +12,7 @@ import java.nio.file.WatchService;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -105,5 +106,50 @@ class DirectoryObjectStoreTest extends ObjectStoreContract {
       assertThatThrownBy(request::join).hasMessageContaining("the directory does not exist");
     }
     assertThat(directory).doesNotExist();
+  }
+
+  @Test
+  void keepsSymbolicLinkWhenItDeletesBelowIt(@TempDir Path otherDirectory) throws IOException {
+    Files.createSymbolicLink(directory.resolve("bases"), otherDirectory);
+    store.putObject("bases/1/base", FIRST).join();
+    store.putObject("bases/2/base", SECOND).join();
+
+    store.deleteObject("bases/1/base").join();
+
+    assertThat(store.getObject("bases/2/base").join()).contains(SECOND);
+    store.deleteObject("bases/2/base").join();
+    assertThat(directory.resolve("bases")).isSymbolicLink();
+  }
+
+  @Test
+  void isUnavailableBelowSymbolicLinkWithoutTarget() throws IOException {
+    Files.createSymbolicLink(directory.resolve("erasures"), directory.resolve(".unmounted"));
+
+    for (CompletableFuture<?> request :
+        List.of(
+            store.getObject("erasures/1"),
+            store.listDirectory("erasures/"),
+            store.deleteObject("erasures/1"))) {
+      assertThatThrownBy(request::join).hasMessageContaining("has no target");
+    }
+  }
+
+  /** A process can be killed between a change and its sync, so a repeated request syncs too. */
+  @Test
+  void syncsDirectoriesForDeleteAndForAdoptedObject() throws IOException {
+    store.putObject("a/b/1", FIRST).join();
+    store.putObject("a/c/1", FIRST).join();
+    List<Path> syncedPaths = new CopyOnWriteArrayList<>();
+    try (ObjectStore recording = new DirectoryObjectStore(directory, syncedPaths::add)) {
+      recording.syncObject("a/b/1").join();
+      assertThat(syncedPaths)
+          .containsExactly(directory.resolve("a/b"), directory.resolve("a"), directory);
+
+      for (int attempt = 0; attempt < 2; attempt++) {
+        syncedPaths.clear();
+        recording.deleteObject("a/b/1").join();
+        assertThat(syncedPaths).endsWith(directory.resolve("a"));
+      }
+    }
   }
 }

@@ -1,13 +1,17 @@
 package io.nomadtree.server.objectstore;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.nomadtree.server.auth.ClusterKey;
+import io.nomadtree.server.rpc.Futures;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.UUID;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
@@ -78,6 +82,19 @@ class S3ObjectStoreTest extends ObjectStoreContract {
       throws IOException {
     try (ObjectStore other = location.openStore(ClusterKey.generate(), Runnable::run)) {
       assertThatThrownBy(other.getObject("a")::join).hasMessageContaining(message);
+    }
+  }
+
+  @Test
+  void listsObjectsBehindMoreDeleteMarkersThanOneReplyHolds() {
+    try (S3ObjectStore versioned = server.openVersionedStore("versioned")) {
+      List<String> names = IntStream.range(1000, 2300).mapToObj(i -> "a/b/" + i).toList();
+      Futures.collect(names.stream().map(name -> versioned.putObject(name, FIRST)).toList()).join();
+      Futures.collect(names.subList(0, 1200).stream().map(versioned::deleteObject).toList()).join();
+
+      assertThat(versioned.listDirectory("a/b/").join()).isEqualTo(names.subList(1200, 1300));
+      assertThat(versioned.listDirectory("a/").join()).containsExactly("a/b/");
+      assertThat(versioned.listDirectory("").join()).containsExactly("a/");
     }
   }
 }

@@ -84,6 +84,20 @@ public final class S3Server implements AutoCloseable {
     return new S3ObjectStore(BUCKET + "/" + prefix, endpoint, "us-east-1", CREDENTIALS);
   }
 
+  /** Creates a bucket with versioning. */
+  S3ObjectStore openVersionedStore(String bucket) {
+    S3ObjectStore store = new S3ObjectStore(bucket, endpoint, "us-east-1", CREDENTIALS);
+    store.getClient().createBucket(request -> request.bucket(bucket));
+    store
+        .getClient()
+        .putBucketVersioning(
+            request ->
+                request
+                    .bucket(bucket)
+                    .versioningConfiguration(versioning -> versioning.status("Enabled")));
+    return store;
+  }
+
   @Override
   public void close() {
     process.destroyForcibly().onExit().join();

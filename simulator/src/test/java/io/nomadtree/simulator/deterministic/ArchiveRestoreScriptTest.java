@@ -267,6 +267,25 @@ final class ArchiveRestoreScriptTest extends ArchiveRestoreTestBase {
   }
 
   @Test
+  void ignoresTheFilesOfOtherPrograms() {
+    commitAndArchive(rep);
+    for (String name : listObjects(".*/(manifests|segments)/.*")) {
+      store.getObjects().put(name + ".partial", GARBAGE);
+    }
+    for (String directory : List.of("erasures/", "epoch-1/manifests/", "epoch-1/segments/")) {
+      store.getObjects().put(directory + "Thumbs.db", GARBAGE);
+    }
+
+    restartNodes();
+    commit(rep);
+
+    assertThat(holdReply()).isTrue();
+    Target target = createTarget();
+    assertRestores(target, Cut.Target.LATEST);
+    assertThat(target.listVerdicts()).hasSize(2);
+  }
+
+  @Test
   void needsNoEarlierManifest() {
     awaitBaseThrough(1);
     Verdict verdict = commitAndArchive(rep);
