@@ -226,6 +226,7 @@ export interface Erasure {
 }
 
 export interface ErasurePlan extends Pick<Erasure, "node" | "fields" | "nodeCount"> {
+  path: string;
   currentFields: string[];
 }
 

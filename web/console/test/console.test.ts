@@ -970,14 +970,21 @@ test("erases a field, and reports what is pending", async () => {
   await commitInOffice(
     `{"op":"insert","parent":"/","name":"erasure","fields":{"phone":"555-0100","tier":"gold"}}`,
   );
-  await loadAddress("erasures?node=/erasure");
+  const [{ id }] = (await runListing("tree", "/erasure")) as [{ id: string }];
+  await loadAddress(`erasures?node=${id}`);
   await page.getByRole("textbox", { name: "Fields" }).fill("phone,");
   await submitSearch("Ticket", MARKUP);
   await expectText(page.getByRole("status"), "non-empty names");
 
+  await submitSearch("Fields", "phone tier");
+  await expectText(page.getByRole("status"), 'never had the field "phone tier"');
+
+  const confirmation = page.waitForEvent("dialog");
   await submitSearch("Fields", "phone");
 
+  expect((await confirmation).message()).toContain("the fields phone of /erasure?");
   const report = page.getByLabel("Report");
+  await expectText(report, "Requested");
   await expectText(report, MARKUP);
   await expectText(report, "Pending: archive");
   await saveScreenshot("erasure");

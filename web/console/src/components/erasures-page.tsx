@@ -46,7 +46,7 @@ function ErasureForm(props: { node: string }) {
     const current = plan.currentFields.join(", ") || "none";
     if (
       confirm(
-        `Erase ${describeTarget(plan)} of ${request.node}? Its current fields: ${current}. This cannot be undone.`,
+        `Erase ${describeTarget(plan)} of ${plan.path}? Its current fields: ${current}. This cannot be undone.`,
       )
     ) {
       // The path can have another node by now.
@@ -115,10 +115,10 @@ function ErasureList() {
                 <td>
                   <StateBadge erasure={erasure} />
                 </td>
-                <td>{describeTarget(erasure)}</td>
                 <td>
-                  {formatTime(Date.parse(erasure.time))} by {erasure.author}
+                  <Target erasure={erasure} />
                 </td>
+                <td>{describeRequest(erasure)}</td>
               </tr>
             ))}
           </tbody>
@@ -167,8 +167,12 @@ function Report({ id }: { id: string }) {
             <tr>
               <th>Erases</th>
               <td>
-                {describeTarget(data)} of <NodeLink id={data.node}>{data.node}</NodeLink>
+                <Target erasure={data} />
               </td>
+            </tr>
+            <tr>
+              <th>Requested</th>
+              <td>{describeRequest(data)}</td>
             </tr>
             {data.pending.map(({ copy, message, nodes, stores, transactions }) => (
               <tr key={copy}>
@@ -234,6 +238,18 @@ function Stores({ stores = [] }: { stores?: LaggingStore[] }) {
       {lastSyncTime !== null && `, last synced ${formatTime(Date.parse(lastSyncTime))}`}
     </p>
   ));
+}
+
+function Target({ erasure }: { erasure: Erasure }) {
+  return (
+    <>
+      {describeTarget(erasure)} of <NodeLink id={erasure.node}>{erasure.node}</NodeLink>
+    </>
+  );
+}
+
+function describeRequest({ time, author }: Erasure): string {
+  return `${formatTime(Date.parse(time))} by ${author}`;
 }
 
 function StateBadge({ erasure }: { erasure: Erasure }) {

@@ -15,6 +15,7 @@ record ReportPrinter(PrintWriter output, boolean isJson) {
     String target = describeTarget(report);
     if (report.has("dryRun")) {
       output.println("This would erase " + target + ".");
+      output.println("The node's path: " + Json.formatAscii(report.get("path")));
       printList("The node's current fields", report.get("currentFields"));
     } else {
       output.printf(

@@ -172,6 +172,16 @@ public final class RuleChecker {
     }
   }
 
+  /** Checks that no seal covers the fields of {@code node}, or its subtree if {@code isWhole}. */
+  public void checkSeals(NodeId node, boolean isWhole) {
+    PathRules rules = locator.findRules(node);
+    if (rules != null && isWhole) {
+      checkSubtreeUnsealed(node, rules);
+    } else if (rules != null) {
+      checkUnsealed(node, rules);
+    }
+  }
+
   boolean hasPath(NodeId node) {
     return locator.findRules(node) != null;
   }

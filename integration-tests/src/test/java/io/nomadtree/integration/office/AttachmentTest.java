@@ -182,6 +182,25 @@ class AttachmentTest extends OfficeTestBase {
   }
 
   @Test
+  void erasureSparesContentThatALiveCopyHas() throws Exception {
+    admin.commit("{'op':'insert','parent':'~/west','name':'duplicate'}");
+    admin.commit("{'op':'ensure','parent':'~/west/duplicate','name':'contract'}");
+    String duplicate = admin.getId("~/west/duplicate");
+    Device rep = openDevice(west);
+    Saved own = attachAndUpload(rep, "~/west/duplicate");
+    Saved copied = attachAndUpload(rep, "~/west/duplicate/contract");
+    admin.commit(
+        "{'op':'merge','node':'~/west/duplicate','into':'~/west/acme','withChildren':true}");
+
+    erase("'node':'" + duplicate + "'");
+
+    assertThat(hasStoredObjects(own.attachment)).isFalse();
+    assertThat(download(west, copied.attachment)).isEqualTo(PHOTO);
+    erase("'node':'~/west/acme'");
+    assertThat(hasStoredObjects(copied.attachment)).isFalse();
+  }
+
+  @Test
   void erasureRemovesDismissedWorkBelowTheNodeAndSparesRetriedWork(@TempDir Path directory)
       throws Exception {
     Device rep = openDevice(west);

@@ -9,6 +9,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The requests of erasures. {@code ErasureFilesTest} follows one to its end. */
 class ErasureApiTest extends OfficeTestBase {
@@ -91,13 +93,15 @@ class ErasureApiTest extends OfficeTestBase {
 
   /** Returns the ID that {@code path} has afterwards. */
   private String deleteAndRevert(String deletedPath, String path) {
-    JsonNode verdict =
-        admin.transact(
-            UUID.randomUUID().toString(), "{'op':'delete','node':'%s'}".formatted(deletedPath));
+    commitAndRevert("{'op':'delete','node':'%s'}".formatted(deletedPath));
+    return admin.getId(path);
+  }
+
+  private void commitAndRevert(String operation) {
+    JsonNode verdict = admin.transact(UUID.randomUUID().toString(), operation);
     JsonNode reply =
         admin.post("/v1/revert", "{'transaction':'%s'}", verdict.get("transaction").textValue());
     assertThat(reply.at("/results/0/outcome").textValue()).isEqualTo("reverted");
-    return admin.getId(path);
   }
 
   @Test
@@ -145,6 +149,7 @@ class ErasureApiTest extends OfficeTestBase {
     JsonNode plan = admin.post(CREATE, "{'node':'~/west','reason':'T-1','dryRun':true}");
 
     assertThat(plan.get("nodeCount").intValue()).isEqualTo(2);
+    assertThat(plan.get("path").textValue()).endsWith("/west");
     assertThat(admin.get("/v1/tree?node=~/west/acme").at("/node/fields/phone").textValue())
         .isEqualTo("1");
   }
@@ -177,17 +182,74 @@ class ErasureApiTest extends OfficeTestBase {
   }
 
   @Test
-  void refusesAFieldNameThatDiffersOnlyInCaseOrSpaces() {
-    admin.commit("{'op':'set','node':'~/west/acme','field':'fax','value':'555-0100'}");
+  void refusesAFieldThatNoMemberHasHad() {
+    admin.commit(formatSet("~/west/acme", "fax", "'555-0100'"));
+    admin.commit(formatSet("~/west/acme", "phone", "null"));
     String request = "{'node':'%s','fields':[%s],'reason':'T-1'}";
 
-    for (String field : List.of("'Fax'", "' fax'")) {
-      assertFails(() -> admin.post(CREATE, request, "~/west/acme", field), "but has \"fax\"");
+    for (String fields : List.of("'Fax'", "' fax'", "'fax phone'", "'fax','mail'")) {
+      assertFails(
+          () -> admin.post(CREATE, request, "~/west/acme", fields), "have never had the field");
     }
     assertFails(() -> admin.post(CREATE, request, "ab".repeat(20), "'fax'"), "has never existed");
     assertThat(admin.get("/v1/tree?node=~/west/acme").at("/node/fields").has("fax")).isTrue();
-    admin.post(CREATE, request, "~/west/acme", "'Fax','fax'");
+    admin.post(CREATE, request, "~/west/acme", "'phone','fax'");
     assertThat(admin.get("/v1/tree?node=~/west/acme").at("/node/fields").has("fax")).isFalse();
+  }
+
+  @Test
+  void obeysASealOnValuesThatOnlyTheHistoryHas() {
+    admin.commit(formatInsert("~/west/acme", "approval", "{'by':'kari'}"));
+    String approval = admin.getId("~/west/acme/approval");
+    admin.commit("{'op':'delete','node':'%s'}".formatted(approval));
+    admin.commit(formatSet("~/west/acme", "phone", "null"));
+    admin.setRules("{'name':'legal hold','path':'~/west/**','sealed':true}");
+    try {
+      for (String target :
+          List.of(
+              "'~/west/acme','fields':['phone']",
+              "'" + approval + "'",
+              "'" + approval + "','fields':['by']")) {
+        assertFails(
+            () -> admin.post(CREATE, "{'node':%s,'reason':'T-1'}", target),
+            "RULE_VIOLATED",
+            "legal hold");
+      }
+    } finally {
+      admin.setRules("");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"ensure", "insert"})
+  void sparesADuplicateWhoseMergeIsReverted(String creation) throws Exception {
+    admin.commit("{'op':'%s','parent':'~/west','name':'other'}".formatted(creation));
+    admin.commit(formatSet("~/west/other", "phone", "'2'"));
+    String duplicate = admin.getId("~/west/other");
+    commitAndRevert("{'op':'merge','node':'~/west/other','into':'~/west/acme'}");
+
+    JsonNode report = admin.post(CREATE, "{'node':'~/west/acme','reason':'T-1'}");
+    waitUntilRewritten(report);
+
+    assertThat(admin.get("/v1/tree?node=~/west/other").at("/node/fields/phone").textValue())
+        .isEqualTo("2");
+    assertThat(admin.get("/v1/history?node=%s", duplicate).has("erased")).isFalse();
+    assertThat(report.at("/notCovered/movedNodes"))
+        .extracting(JsonNode::textValue)
+        .containsExactly(admin.getId("~/west/other"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "'fields':['phone'],"})
+  void refusesAUsedKeyForAnotherPath(String fields) throws Exception {
+    admin.commit(formatInsert("~/west", "other", "{'phone':'2'}"));
+    String request = "{'node':'%s',%s'reason':'T-1','idempotencyKey':'~'}";
+    JsonNode first = admin.post(CREATE, request, "~/west/acme", fields);
+    waitUntilRewritten(first);
+
+    assertFails(() -> admin.post(CREATE, request, "~/west/other", fields), "ID_REUSED");
+    assertThat(admin.post(CREATE, request, "~/west/acme", fields).get("id"))
+        .isEqualTo(first.get("id"));
   }
 
   @Test

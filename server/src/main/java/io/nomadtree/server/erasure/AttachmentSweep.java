@@ -25,19 +25,25 @@ final class AttachmentSweep {
   private static final CompletableFuture<Void> DONE = CompletableFuture.completedFuture(null);
 
   /** The deletion for {@code erasure}, in the state that it had at the start. */
-  private record Job(StoredErasure erasure, CompletableFuture<Void> completion) {}
+  private record Job(StoredErasure erasure, CompletableFuture<Boolean> hasSucceeded) {}
 
   private final Leadership leadership;
   private final ErasureRegistry registry;
   private final ShardRouter router;
   private final ErasureArchive archive;
+  private final ErasureErrors errors;
   private @Nullable Job job;
 
-  /** Each poll repeats the failure of the last job, so that the report shows it without gaps. */
-  private CompletableFuture<Void> lastOutcome = DONE;
+  /** The next job takes the following ID, so that one which always fails delays no other. */
+  private long lastId;
 
   AttachmentSweep(
-      Leadership leadership, ErasureRegistry registry, ShardRouter router, ErasureArchive archive) {
+      Leadership leadership,
+      ErasureRegistry registry,
+      ShardRouter router,
+      ErasureArchive archive,
+      ErasureErrors errors) {
+    this.errors = errors;
     this.leadership = leadership;
     this.registry = registry;
     this.router = router;
@@ -59,12 +65,11 @@ final class AttachmentSweep {
   CompletableFuture<Void> poll() {
     Job current = job;
     if (current != null) {
-      if (!current.completion.isDone()) {
-        return lastOutcome;
+      if (!current.hasSucceeded.isDone()) {
+        return DONE;
       }
       job = null;
-      lastOutcome = current.completion;
-      return lastOutcome.thenCompose(_ -> recordDeletion(current.erasure));
+      return current.hasSucceeded.resultNow() ? recordDeletion(current.erasure) : DONE;
     }
     // An upload notices an erasure only once its shard knows `through`.
     List<StoredErasure> due =
@@ -73,13 +78,22 @@ final class AttachmentSweep {
                 isPending(each) && each.getThrough() != 0 && each.getProgress().getIsInstalled());
     if (!due.isEmpty()) {
       ObjectStore objects = Objects.requireNonNull(archive.findStore());
+      StoredErasure next =
+          due.stream()
+              .filter(each -> Long.compareUnsigned(each.getId(), lastId) > 0)
+              .findFirst()
+              .orElse(due.getFirst());
+      lastId = next.getId();
       job =
           new Job(
-              due.getFirst(),
-              deleteAttachments(
-                  new AttachmentStore(objects), registry.loadRedaction(due.getFirst())));
+              next,
+              errors.isolate(
+                  next,
+                  () ->
+                      deleteAttachments(
+                          new AttachmentStore(objects), registry.loadRedaction(next))));
     }
-    return due.isEmpty() ? DONE : lastOutcome;
+    return DONE;
   }
 
   private CompletableFuture<Void> recordDeletion(StoredErasure started) {
@@ -134,15 +148,21 @@ final class AttachmentSweep {
 
   private static boolean isErased(Redaction redaction, UploadName upload) {
     return upload.timestamp() <= redaction.getThrough()
+        && !isShared(redaction, upload)
         && (redaction.isWhole()
             || redaction.getErasure().getFieldsList().stream().anyMatch(upload::hasField));
+  }
+
+  private static boolean isShared(Redaction redaction, UploadName upload) {
+    return redaction.getErasure().getExclusions().getSharedAttachmentsList().stream()
+        .anyMatch(text -> UploadName.of(Attachment.parse(text), upload.timestamp()).equals(upload));
   }
 
   /** Failed work can name a node that has never existed, and its retry can write another node. */
   private CompletableFuture<Void> sweepFailedWork(
       AttachmentStore store, Redaction redaction, String markerName) {
     UploadName upload = UploadName.find(markerName);
-    if (upload == null) {
+    if (upload == null || isShared(redaction, upload)) {
       return DONE;
     }
     return store

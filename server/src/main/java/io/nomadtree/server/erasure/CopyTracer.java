@@ -4,12 +4,16 @@ import io.nomadtree.core.NodeId;
 import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.server.proto.InspectedNode;
 import io.nomadtree.server.proto.NodeInspection;
+import io.nomadtree.server.rpc.Futures;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -29,6 +33,37 @@ public record CopyTracer(ErasureCalls calls, CopyFinder reverts, long timestamp)
                           copies.addAll(ofMerges);
                           return copies;
                         }));
+  }
+
+  /**
+   * Yields the attachments that {@code nodes} have, or the live copies of those that have ended.
+   */
+  CompletableFuture<Set<String>> listAttachments(Collection<NodeId> nodes) {
+    Set<NodeId> visited = new HashSet<>(nodes);
+    List<NodeId> pending = new ArrayList<>(nodes);
+    Set<String> attachments = new TreeSet<>();
+    NodeInspection query =
+        NodeInspection.newBuilder().setTimestamp(timestamp).setListsFields(true).build();
+    return Futures.repeat(
+            Runnable::run,
+            () ->
+                calls
+                    .inspectNodes(pending, query)
+                    .thenCompose(
+                        inspected -> {
+                          inspected
+                              .values()
+                              .forEach(each -> attachments.addAll(each.getAttachmentsList()));
+                          inspected.values().removeIf(InspectedNode::getIsLive);
+                          return findCopies(inspected.keySet());
+                        })
+                    .thenApply(
+                        copies -> {
+                          pending.clear();
+                          copies.stream().filter(visited::add).forEach(pending::add);
+                          return !pending.isEmpty();
+                        }))
+        .thenApply(_ -> attachments);
   }
 
   private CompletableFuture<List<NodeId>> findRevertCopies(Map<NodeId, InspectedNode> originals) {

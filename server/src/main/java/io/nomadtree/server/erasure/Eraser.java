@@ -1,6 +1,7 @@
 package io.nomadtree.server.erasure;
 
 import io.nomadtree.server.objectstore.ObjectStore;
+import io.nomadtree.server.proto.ErasureDocument;
 import io.nomadtree.server.proto.ErasureProgress;
 import io.nomadtree.server.proto.ErasureReport;
 import io.nomadtree.server.proto.ErasureRequest;
@@ -36,6 +37,7 @@ final class Eraser {
   private final ErasureRegistry registry;
   private final ErasureCalls calls;
   private final Remover remover;
+  private final ErasureErrors errors;
   private final ClusterSweep sweep;
   private final AttachmentSweep attachments;
   private final ErasureService.Node node;
@@ -67,7 +69,8 @@ final class Eraser {
     this.awaitsRestore = awaitsRestore;
     calls = new ErasureCalls(node.router());
     sweep = new ClusterSweep(leadership, registry, calls, awaitsRestore);
-    attachments = new AttachmentSweep(leadership, registry, node.router(), archive);
+    errors = new ErasureErrors(leadership);
+    attachments = new AttachmentSweep(leadership, registry, node.router(), archive, errors);
     remover = new Remover(calls, node.clock(), leadership.getEnvironment()::nextRandomLong);
   }
 
@@ -89,7 +92,9 @@ final class Eraser {
           progress.getCompletedAt() != 0 || (erasure.getThrough() != 0 && isArchived(erasure)));
     }
     if (progress.getCompletedAt() == 0) {
-      report.setError(lastError).setIsInArchive(isInArchive(erasure));
+      report
+          .setError(errors.findMessage(erasure).orElse(lastError))
+          .setIsInArchive(isInArchive(erasure));
       report.setHasPendingAttachments(attachments.isPending(erasure));
       if (purge != null && needsPurge(erasure)) {
         report.putAllPendingNodes(purge.getPendingNodes());
@@ -146,7 +151,7 @@ final class Eraser {
       steps.addAll(List.of(this::enterEpoch, this::installErasures, this::pollSweep));
     }
     // A step that fails, such as for an archive that is down, does not stop the others.
-    List<String> errors = new ArrayList<>();
+    List<String> messages = new ArrayList<>();
     Futures.onComplete(
         registry.runInOrder(
             steps,
@@ -154,11 +159,11 @@ final class Eraser {
                 Futures.composeOn(leadership, () -> step.get().thenRun(() -> {}))
                     .exceptionally(
                         error -> {
-                          errors.add(String.valueOf(Futures.toError(error).getMessage()));
+                          messages.add(String.valueOf(Futures.toError(error).getMessage()));
                           return null;
                         })),
         leadership,
-        _ -> endPass(errors.isEmpty() ? "" : errors.getFirst()),
+        _ -> endPass(messages.isEmpty() ? "" : messages.getFirst()),
         error -> endPass(String.valueOf(error.getMessage())));
   }
 
@@ -234,21 +239,28 @@ final class Eraser {
         registry.listErasures(
             each -> each.getThrough() == 0 && each.getProgress().getIsInstalled()),
         erasure ->
-            remover
-                .removeLateValues(registry.loadDocument(erasure))
-                .thenComposeAsync(
-                    timestamp -> {
-                      StoredErasure.Builder sealed = erasure.toBuilder().setThrough(timestamp);
-                      sealed
-                          .getProgressBuilder()
+            errors
+                .isolate(erasure, () -> sealErasure(erasure))
+                .thenComposeAsync(_ -> installErasures(), leadership));
+  }
+
+  private CompletableFuture<Void> sealErasure(StoredErasure erasure) {
+    return remover
+        .seal(registry.loadDocument(erasure))
+        .thenComposeAsync(
+            document -> {
+              ErasureDocument.Builder sealed = document.toBuilder();
+              sealed
+                  .getErasureBuilder()
+                  .setProgress(
+                      erasure.getProgress().toBuilder()
                           .clearIsInstalled()
                           .clearRewrittenAt()
                           .clearSweptThrough()
-                          .clearPurgedAt();
-                      return registry.saveErasure(sealed.build());
-                    },
-                    leadership)
-                .thenComposeAsync(_ -> installErasures(), leadership));
+                          .clearPurgedAt());
+              return registry.saveDocument(sealed.build());
+            },
+            leadership);
   }
 
   private CompletableFuture<?> archiveErasures() {

@@ -194,6 +194,12 @@ final class ErasureRegistry {
     if (known != null && getVersion(known) >= getVersion(erasure)) {
       return leadership.confirm();
     }
+    return saveDocument(document);
+  }
+
+  /** Stores or replaces an erasure with its nodes. */
+  CompletableFuture<Void> saveDocument(ErasureDocument document) {
+    StoredErasure erasure = document.getErasure();
     leadership.observe(getVersion(erasure));
     ShardWrites.Builder writes = ShardWrites.newBuilder();
     ShardState.addPut(writes, getKey(KeySpace.ERASED_NODES, erasure), document.getNodes());

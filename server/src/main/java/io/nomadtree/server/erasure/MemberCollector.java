@@ -1,5 +1,6 @@
 package io.nomadtree.server.erasure;
 
+import io.nomadtree.core.Attachment;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.protocol.CommittedOperation;
@@ -15,23 +16,29 @@ import io.nomadtree.server.proto.StoredErasure;
 import io.nomadtree.server.redaction.Redaction;
 import io.nomadtree.server.rpc.Futures;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the nodes of an erasure at one timestamp: the named node, the duplicates that were merged
- * into a member, the originals that a revert has copied to one, and for a whole subtree each node
- * whose last parent is a member. For one use.
+ * Finds the nodes of an erasure at one timestamp: the named node, for a whole subtree each node
+ * whose last parent is a member, and the <em>predecessors</em> of members. A predecessor has ended,
+ * and its successor is a member: the copy that a revert has made of it, or else the survivor of the
+ * merge that ended it last. For one use.
  */
 final class MemberCollector {
   static final int MAX_NODE_COUNT = 200_000;
-  private static final int MAX_EXCLUSION_COUNT = 100;
+  static final int MAX_EXCLUSION_COUNT = 100;
 
   private final ErasureCalls calls;
   private final CopyFinder copyFinder;
@@ -44,14 +51,17 @@ final class MemberCollector {
 
   private final Set<NodeId> visited = new HashSet<>();
 
-  /** The nodes that are members wherever they are. */
-  private final Set<NodeId> roots = new HashSet<>();
+  /** The nodes that a merge or a copy has ever linked to a member. */
+  private final Set<NodeId> candidates = new TreeSet<>();
+
+  private final List<NodeId> predecessors = new ArrayList<>();
 
   private final Set<TransactionId> unknownMerges = new LinkedHashSet<>();
 
   private final Set<TransactionId> knownCreators = new HashSet<>();
   private final Set<TransactionId> knownEndings = new HashSet<>();
-  private final Set<CopyFinder.Copy> copies = new LinkedHashSet<>();
+  private final Map<NodeId, NodeId> copiesByOriginal = new TreeMap<>();
+  private final Map<NodeId, NodeId> originalsByCopy = new HashMap<>();
 
   private MemberCollector(
       ErasureCalls calls, CopyFinder copyFinder, StoredErasure request, long timestamp) {
@@ -62,18 +72,18 @@ final class MemberCollector {
         NodeInspection.newBuilder()
             .setTimestamp(timestamp)
             .setListsChildren(request.getFieldsCount() == 0)
+            .addAllProbedFields(request.getFieldsList())
             .build();
   }
 
   /** Yields {@code request} with its nodes, partitions and exclusions. */
-  static CompletableFuture<ErasureDocument> collectMembers(
+  static CompletableFuture<Members> collectMembers(
       ErasureCalls calls, CopyFinder copyFinder, StoredErasure request, long timestamp) {
     MemberCollector collector = new MemberCollector(calls, copyFinder, request, timestamp);
     NodeId node = NodeId.of(request.getNode());
-    collector.roots.add(node);
     Set<NodeId> pending = new TreeSet<>(Set.of(node));
     return Futures.repeat(Runnable::run, () -> collector.visitNodes(pending))
-        .thenApply(_ -> collector.createDocument(node));
+        .thenCompose(_ -> collector.createResult(node));
   }
 
   static void checkNodeCount(int count) {
@@ -95,9 +105,14 @@ final class MemberCollector {
             inspected -> {
               pending.clear();
               List<CommittedOperation> merges = new ArrayList<>();
-              inspected.forEach((node, result) -> addNode(node, result, pending, merges));
-              return followMerges(merges, pending)
-                  .thenCompose(_ -> followCopies(inspected, pending));
+              return loadCopies(inspected, candidates::contains)
+                  .thenRun(
+                      () ->
+                          inspected.forEach(
+                              (node, result) -> addNode(node, result, pending, merges)))
+                  .thenCompose(_ -> followMerges(merges, pending))
+                  .thenCompose(_ -> loadCopies(inspected, members::containsKey))
+                  .thenRun(() -> followCopies(inspected.keySet(), pending));
             })
         .thenApply(_ -> !pending.isEmpty());
   }
@@ -108,9 +123,15 @@ final class MemberCollector {
       return;
     }
     NodeId parent = NodeId.of(result.getParent());
-    if (!roots.contains(node) && !members.containsKey(parent)) {
+    boolean isInside =
+        node.toBytes().equals(erasure.getNode())
+            || (query.getListsChildren() && members.containsKey(parent));
+    if (!isInside && !isPredecessor(node, result)) {
       movedByParent.computeIfAbsent(parent, _ -> new TreeMap<>()).put(node, result);
       return;
+    }
+    if (!isInside) {
+      predecessors.add(node);
     }
     members.put(node, result);
     merges.addAll(result.getMergesList());
@@ -122,6 +143,22 @@ final class MemberCollector {
     if (children != null) {
       pending.addAll(children.keySet());
     }
+  }
+
+  private boolean isPredecessor(NodeId node, InspectedNode result) {
+    NodeId successor = findSuccessor(node, result);
+    return candidates.contains(node) && successor != null && members.containsKey(successor);
+  }
+
+  /** A revert of a merge opens an ensured duplicate again, and copies an inserted one. */
+  private @Nullable NodeId findSuccessor(NodeId node, InspectedNode result) {
+    if (result.getIsLive()) {
+      return null;
+    }
+    NodeId copy = copiesByOriginal.get(node);
+    return copy != null || result.getMergedInto().isEmpty()
+        ? copy
+        : NodeId.of(result.getMergedInto());
   }
 
   private CompletableFuture<?> followMerges(List<CommittedOperation> merges, Set<NodeId> pending) {
@@ -138,7 +175,7 @@ final class MemberCollector {
               for (int i = 0; i < merges.size(); i++) {
                 Merge merge = responses.get(i).getMerge();
                 if (!merge.getInto().isEmpty() && members.containsKey(NodeId.of(merge.getInto()))) {
-                  addDuplicate(NodeId.of(merge.getNode()), pending);
+                  addCandidate(NodeId.of(merge.getNode()), pending);
                 } else {
                   unknownMerges.add(merges.get(i).getTransaction());
                 }
@@ -146,13 +183,14 @@ final class MemberCollector {
             });
   }
 
-  private CompletableFuture<?> followCopies(
-      Map<NodeId, InspectedNode> inspected, Set<NodeId> pending) {
+  /** Learns of the reverts that have created or brought back the selected nodes. */
+  private CompletableFuture<?> loadCopies(
+      Map<NodeId, InspectedNode> inspected, Predicate<NodeId> isSelected) {
     Set<TransactionId> creators = new LinkedHashSet<>();
     Set<TransactionId> endings = new LinkedHashSet<>();
     inspected.forEach(
         (node, result) -> {
-          if (members.containsKey(node)) {
+          if (isSelected.test(node)) {
             result.getCreatorsList().stream().filter(knownCreators::add).forEach(creators::add);
             result.getEndingsList().stream().filter(knownEndings::add).forEach(endings::add);
           }
@@ -161,39 +199,67 @@ final class MemberCollector {
         .findCopies(creators, endings)
         .thenAccept(
             found -> {
-              copies.addAll(found);
-              copies.stream()
-                  .filter(each -> members.containsKey(each.copy()))
-                  .forEach(each -> addDuplicate(each.original(), pending));
+              for (CopyFinder.Copy each : found) {
+                copiesByOriginal.put(each.original(), each.copy());
+                originalsByCopy.put(each.copy(), each.original());
+              }
             });
   }
 
-  private void addDuplicate(NodeId duplicate, Set<NodeId> pending) {
-    if (roots.add(duplicate) && !members.containsKey(duplicate)) {
-      pending.add(duplicate);
+  private void followCopies(Set<NodeId> nodes, Set<NodeId> pending) {
+    nodes.stream()
+        .filter(members::containsKey)
+        .map(originalsByCopy::get)
+        .filter(Objects::nonNull)
+        .forEach(original -> addCandidate(original, pending));
+  }
+
+  /** Each new member can be the successor of a node that was rejected before. */
+  private void addCandidate(NodeId node, Set<NodeId> pending) {
+    candidates.add(node);
+    if (!members.containsKey(node)) {
+      pending.add(node);
     }
   }
 
-  private ErasureDocument createDocument(NodeId named) {
+  private CompletableFuture<Members> createResult(NodeId named) {
     if (!members.containsKey(named)) {
       throw new NomadtreeException(ErrorCode.NOT_FOUND, "node " + named + " has never existed");
     }
+    List<String> unknownFields = new ArrayList<>(erasure.getFieldsList());
+    Set<NodeId> successors = new TreeSet<>();
+    members.forEach(
+        (node, result) -> {
+          unknownFields.removeAll(result.getFormerFieldsList());
+          if (!result.getMergedInto().isEmpty()) {
+            successors.add(NodeId.of(result.getMergedInto()));
+          }
+          Optional.ofNullable(copiesByOriginal.get(node)).ifPresent(successors::add);
+        });
+    successors.removeAll(members.keySet());
+    return new CopyTracer(calls, copyFinder, query.getTimestamp())
+        .listAttachments(successors)
+        .thenApply(
+            attachments -> {
+              attachments.stream()
+                  .filter(text -> members.containsKey(Attachment.parse(text).node()))
+                  .forEach(erasure.getExclusionsBuilder()::addSharedAttachments);
+              return new Members(createDocument(successors), predecessors, unknownFields);
+            });
+  }
+
+  private ErasureDocument createDocument(Set<NodeId> successors) {
     Set<Long> keys = new TreeSet<>();
     Set<Long> parentKeys = new TreeSet<>();
-    Set<NodeId> moved = new TreeSet<>();
-    movedByParent.values().forEach(children -> moved.addAll(children.keySet()));
-    copies.stream()
-        .filter(each -> members.containsKey(each.original()))
-        .forEach(each -> moved.add(each.copy()));
+    Set<NodeId> moved = new TreeSet<>(successors);
+    for (Map<NodeId, InspectedNode> children : movedByParent.values()) {
+      children.keySet().forEach(node -> moved.add(copiesByOriginal.getOrDefault(node, node)));
+    }
     moved.removeAll(members.keySet());
     ErasureExclusions.Builder exclusions = erasure.getExclusionsBuilder();
     members.forEach(
         (node, result) -> {
           keys.add(node.placementKey());
-          if (!result.getMergedInto().isEmpty()
-              && !members.containsKey(NodeId.of(result.getMergedInto()))) {
-            moved.add(NodeId.of(result.getMergedInto()));
-          }
           if (query.getListsChildren()) {
             parentKeys.addAll(result.getParentKeysList());
             if (node.isEnsured() && exclusions.getEnsuredNodesCount() < MAX_EXCLUSION_COUNT) {

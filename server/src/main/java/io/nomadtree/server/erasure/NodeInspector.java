@@ -1,7 +1,10 @@
 package io.nomadtree.server.erasure;
 
+import io.nomadtree.core.Attachment;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.TransactionIds;
+import io.nomadtree.core.Values;
+import io.nomadtree.protocol.Field;
 import io.nomadtree.protocol.OperationKind;
 import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.server.proto.InspectedNode;
@@ -9,6 +12,7 @@ import io.nomadtree.server.proto.NodeInspection;
 import io.nomadtree.server.proto.ReferenceWrite;
 import io.nomadtree.server.shard.Leadership;
 import io.nomadtree.server.shard.ReadGate;
+import io.nomadtree.server.tree.Cell;
 import io.nomadtree.server.tree.Edge;
 import io.nomadtree.server.tree.Header;
 import io.nomadtree.server.tree.NodeHistory;
@@ -45,7 +49,7 @@ record NodeInspector(Leadership leadership, ReadGate gate) {
     return results;
   }
 
-  private static InspectedNode readNode(TreeReader reader, NodeId node, NodeInspection request) {
+  private InspectedNode readNode(TreeReader reader, NodeId node, NodeInspection request) {
     long timestamp = request.getTimestamp();
     NodeHistory history = reader.getHistory(node);
     Header header = history.getAt(timestamp);
@@ -53,7 +57,8 @@ record NodeInspector(Leadership leadership, ReadGate gate) {
     if (header == null) {
       return result.build();
     }
-    result.setParent(header.parent().toBytes()).setIsLive(reader.findEnd(node, timestamp) == null);
+    Header ending = reader.findEnd(node, timestamp);
+    result.setParent(header.parent().toBytes()).setIsLive(ending == null);
     if (header.mergedInto() != null) {
       result.setMergedInto(header.mergedInto().toBytes());
     }
@@ -76,7 +81,15 @@ record NodeInspector(Leadership leadership, ReadGate gate) {
           .readPart(node, header, timestamp, "", Integer.MAX_VALUE)
           .node()
           .getFieldsList()
-          .forEach(field -> result.addFields(field.getName()));
+          .forEach(field -> addField(field, result));
+    }
+    for (String field : request.getProbedFieldsList()) {
+      Cell cell = new Cell(node, field);
+      if (!reader.readFieldVersions(cell, timestamp, 1).isEmpty()
+          || !Values.isAbsent(reader.getInitialValue(cell))
+          || (ending != null && ending.writer().timestamp() <= getHorizon())) {
+        result.addFormerFields(field);
+      }
     }
     if (request.getListsChildren()) {
       Set<NodeId> children = new LinkedHashSet<>();
@@ -95,6 +108,17 @@ record NodeInspector(Leadership leadership, ReadGate gate) {
       }
     }
     return result.build();
+  }
+
+  private long getHorizon() {
+    return leadership.getState().getCounters().getHorizon();
+  }
+
+  private static void addField(Field field, InspectedNode.Builder result) {
+    result.addFields(field.getName());
+    if (Attachment.find(field.getValue()) != null) {
+      result.addAttachments(field.getValue().getText());
+    }
   }
 
   private static TransactionId getTransactionId(Header header) {

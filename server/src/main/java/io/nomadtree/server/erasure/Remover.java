@@ -14,6 +14,7 @@ import io.nomadtree.protocol.VerdictStatus;
 import io.nomadtree.server.commit.Trials;
 import io.nomadtree.server.download.ClusterClock;
 import io.nomadtree.server.proto.ErasureDocument;
+import io.nomadtree.server.proto.InspectedNode;
 import io.nomadtree.server.proto.NodeInspection;
 import io.nomadtree.server.proto.StoredErasure;
 import io.nomadtree.server.proto.Trial;
@@ -21,7 +22,10 @@ import io.nomadtree.server.redaction.Redaction;
 import io.nomadtree.server.rpc.Futures;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
 import java.util.function.LongSupplier;
 
 /**
@@ -32,45 +36,66 @@ public record Remover(ErasureCalls calls, ClusterClock clock, LongSupplier rando
   private static final String LABEL = "erasure";
   private static final int MAX_ATTEMPT_COUNT = 10;
 
-  /**
-   * Removes the values of {@code request}, which has no timestamp and no nodes yet, and yields it
-   * with those. A dry run judges the transaction and stores nothing.
-   */
-  public CompletableFuture<ErasureDocument> removeValues(
-      StoredErasure request, CopyFinder copyFinder, boolean isDryRun) {
+  /** Yields the nodes that {@code request}, which has no timestamp and no nodes yet, has now. */
+  public CompletableFuture<Members> collectMembers(StoredErasure request, CopyFinder copyFinder) {
     return clock
         .probeAll()
-        .thenCompose(
-            timestamp -> MemberCollector.collectMembers(calls, copyFinder, request, timestamp))
-        .thenCompose(planned -> commitRemoval(planned, request.getFieldsCount() == 0, isDryRun, 1))
         .thenCompose(
             timestamp -> MemberCollector.collectMembers(calls, copyFinder, request, timestamp));
   }
 
-  /** Removes what was written since, and yields a timestamp at which no field has a value. */
-  CompletableFuture<Long> removeLateValues(ErasureDocument document) {
-    return commitRemoval(document, /* deletesNode= */ false, /* isDryRun= */ false, 1);
+  /**
+   * Removes the values of {@code request}, and yields it with its timestamp and nodes. A dry run
+   * judges the transaction and stores nothing.
+   */
+  public CompletableFuture<ErasureDocument> removeValues(
+      StoredErasure request, CopyFinder copyFinder, boolean isDryRun) {
+    return commitRemoval(request, base -> planRemoval(request, base), isDryRun, 1)
+        .thenCompose(
+            timestamp -> MemberCollector.collectMembers(calls, copyFinder, request, timestamp))
+        .thenApply(Members::document);
+  }
+
+  /**
+   * Removes what was written to the target since, and yields {@code document} with its {@code
+   * through}. A predecessor that is live again at that timestamp is no member any more.
+   */
+  CompletableFuture<ErasureDocument> seal(ErasureDocument document) {
+    Redaction redaction = new Redaction(document);
+    return commitRemoval(
+            document.getErasure(),
+            base -> planLateRemoval(redaction, base),
+            /* isDryRun= */ false,
+            1)
+        .thenCompose(
+            through ->
+                inspectNodes(redaction.listNodes(), through)
+                    .thenApply(
+                        nodes -> new MemberTree(redaction, nodes).createSealedDocument(through)));
   }
 
   private CompletableFuture<Long> commitRemoval(
-      ErasureDocument document, boolean deletesNode, boolean isDryRun, int attemptNumber) {
+      StoredErasure erasure,
+      LongFunction<CompletableFuture<List<Operation>>> planner,
+      boolean isDryRun,
+      int attemptNumber) {
     return clock
         .probeAll()
         .thenCompose(
             base ->
-                planOperations(document, deletesNode, base)
+                planner
+                    .apply(base)
                     .thenCompose(
                         operations ->
                             operations.isEmpty()
                                 ? CompletableFuture.completedFuture(base)
-                                : uploadOperations(
-                                        document.getErasure(), operations, base, isDryRun)
+                                : uploadOperations(erasure, operations, base, isDryRun)
                                     .thenCompose(
                                         verdict -> {
                                           if (verdict.getStatus() == VerdictStatus.REFUSED
                                               && attemptNumber < MAX_ATTEMPT_COUNT) {
                                             return commitRemoval(
-                                                document, deletesNode, isDryRun, attemptNumber + 1);
+                                                erasure, planner, isDryRun, attemptNumber + 1);
                                           }
                                           checkCommitted(verdict);
                                           return CompletableFuture.completedFuture(
@@ -78,41 +103,54 @@ public record Remover(ErasureCalls calls, ClusterClock clock, LongSupplier rando
                                         })));
   }
 
-  private CompletableFuture<List<Operation>> planOperations(
-      ErasureDocument document, boolean deletesNode, long base) {
-    Redaction redaction = new Redaction(document);
-    NodeInspection query =
-        NodeInspection.newBuilder().setTimestamp(base).setListsFields(!deletesNode).build();
-    return calls
-        .inspectNodes(
-            deletesNode
-                ? List.of(NodeId.of(document.getErasure().getNode()))
-                : redaction.listNodes(),
-            query)
+  /** It names the absent fields too, so that the rules judge all that the erasure destroys. */
+  private CompletableFuture<List<Operation>> planRemoval(StoredErasure request, long base) {
+    NodeId target = NodeId.of(request.getNode());
+    return inspectNodes(List.of(target), base)
+        .thenApply(
+            inspected -> {
+              InspectedNode result = Objects.requireNonNull(inspected.get(target));
+              if (!result.getIsLive()) {
+                return List.of();
+              }
+              if (request.getFieldsCount() == 0) {
+                Delete.Builder delete = Delete.newBuilder().setNode(request.getNode());
+                return List.of(Operation.newBuilder().setDelete(delete).build());
+              }
+              return request.getFieldsList().stream()
+                  .map(field -> createRemoval(target, field, result))
+                  .toList();
+            });
+  }
+
+  private CompletableFuture<List<Operation>> planLateRemoval(Redaction redaction, long base) {
+    return inspectNodes(redaction.listNodes(), base)
         .thenApply(
             inspected -> {
               List<Operation> operations = new ArrayList<>();
-              inspected.forEach(
-                  (node, result) -> {
-                    if (deletesNode && result.getIsLive()) {
-                      operations.add(
-                          Operation.newBuilder()
-                              .setDelete(Delete.newBuilder().setNode(node.toBytes()))
-                              .build());
-                    }
-                    result.getFieldsList().stream()
-                        .filter(field -> redaction.erasesField(node, field))
-                        .forEach(field -> operations.add(createRemoval(node, field)));
-                  });
+              new MemberTree(redaction, inspected)
+                  .forEachLiveTargetNode(
+                      (node, result) ->
+                          result.getFieldsList().stream()
+                              .filter(field -> redaction.erasesField(node, field))
+                              .forEach(
+                                  field -> operations.add(createRemoval(node, field, result))));
               return operations;
             });
   }
 
-  /** It observes nothing, so it holds no value, and is refused after a concurrent write. */
-  private static Operation createRemoval(NodeId node, String field) {
+  private CompletableFuture<Map<NodeId, InspectedNode>> inspectNodes(
+      List<NodeId> nodes, long timestamp) {
+    return calls.inspectNodes(
+        nodes, NodeInspection.newBuilder().setTimestamp(timestamp).setListsFields(true).build());
+  }
+
+  /** It observes no value, so it holds none, and is refused after a concurrent write. */
+  private static Operation createRemoval(NodeId node, String field, InspectedNode state) {
+    SetField.Builder set =
+        SetField.newBuilder().setNode(node.toBytes()).setField(field).setValue(Values.ABSENT);
     return Operation.newBuilder()
-        .setSet(
-            SetField.newBuilder().setNode(node.toBytes()).setField(field).setValue(Values.ABSENT))
+        .setSet(state.getFieldsList().contains(field) ? set : set.setObserved(Values.ABSENT))
         .build();
   }
 

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Timestamps;
 import io.nomadtree.core.TransactionIds;
+import io.nomadtree.server.inspection.NodePath;
 import io.nomadtree.server.json.Json;
 import io.nomadtree.server.proto.ErasureExclusions;
 import io.nomadtree.server.proto.ErasureProgress;
@@ -22,9 +23,9 @@ final class ErasureFormatter {
 
   private ErasureFormatter() {}
 
-  /** {@code currentFields} are those of the named node that have a value. */
-  static ObjectNode formatPlan(StoredErasure erasure, List<String> currentFields) {
-    ObjectNode json = formatTarget(erasure).put("dryRun", true);
+  /** {@code path} is the last one of the named node, and {@code currentFields} have a value. */
+  static ObjectNode formatPlan(StoredErasure erasure, NodePath path, List<String> currentFields) {
+    ObjectNode json = formatTarget(erasure).put("dryRun", true).put("path", path.format());
     currentFields.forEach(json.putArray("currentFields")::add);
     return json.set("notCovered", formatExclusions(erasure.getExclusions()));
   }

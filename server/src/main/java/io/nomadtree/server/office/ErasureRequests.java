@@ -3,11 +3,13 @@ package io.nomadtree.server.office;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.nomadtree.core.NodeId;
+import io.nomadtree.core.NodeNames;
 import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.server.auth.Grants;
 import io.nomadtree.server.erasure.ErasureCalls;
 import io.nomadtree.server.erasure.Remover;
+import io.nomadtree.server.inspection.NodePath;
 import io.nomadtree.server.json.Arguments;
 import io.nomadtree.server.json.Json;
 import io.nomadtree.server.proto.ErasureDocument;
@@ -18,6 +20,7 @@ import io.nomadtree.server.proto.ErasureRequest;
 import io.nomadtree.server.proto.ErasureResponse;
 import io.nomadtree.server.proto.LaggingStores;
 import io.nomadtree.server.proto.StoredErasure;
+import io.nomadtree.server.rpc.ClusterVersion;
 import io.nomadtree.server.rpc.Futures;
 import io.nomadtree.server.rules.RuleParser;
 import java.util.ArrayList;
@@ -25,6 +28,8 @@ import java.util.Base64;
 import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.Predicate;
 
 /** The requests of docs/office/erasure.md. */
 final class ErasureRequests {
@@ -52,22 +57,28 @@ final class ErasureRequests {
     ErasureResponse known =
         callRoot(cluster, ErasureRequest.newBuilder().setReadReport(erasure.getId()));
     if (known.hasReport() && !isDryRun) {
-      checkRepetition(known.getReport().getErasure(), erasure, request, key);
+      checkRepetition(cluster, known.getReport().getErasure(), erasure, request, key);
       return awaitAcceptance(cluster, known.getReport());
     }
 
+    cluster.getClusterVersion().requireActive(ClusterVersion.RELEASE_0_5, "an erasure");
     NodeId node = resolveTarget(cluster, request.getText("node"), erasure.getFieldsCount() == 0);
-    checkSpelling(cluster, node, erasure.getFieldsList());
     Remover remover =
         new Remover(
             createCalls(cluster), cluster.reads().clock(), cluster.runtime().random()::nextLong);
+    StoredErasure requested = erasure.setNode(node.toBytes()).build();
+    RevertIds reverts = new RevertIds(cluster, keys);
+    ErasureChecks.checkMembers(
+        cluster, ClusterAccess.await(remover.collectMembers(requested, reverts)));
     ErasureDocument document =
-        ClusterAccess.await(
-            remover.removeValues(
-                erasure.setNode(node.toBytes()).build(), new RevertIds(cluster, keys), isDryRun));
+        ClusterAccess.await(remover.removeValues(requested, reverts, isDryRun));
     if (isDryRun) {
+      long timestamp = document.getErasure().getTimestamp();
       return ErasureFormatter.formatPlan(
-          document.getErasure(), listFieldsWithValues(cluster, document.getErasure()));
+          document.getErasure(),
+          Objects.requireNonNull(
+              cluster.getPaths().loadPositions(List.of(node), timestamp).findPath(node, timestamp)),
+          listFieldsWithValues(cluster, document.getErasure()));
     }
     return awaitAcceptance(
         cluster, callRoot(cluster, ErasureRequest.newBuilder().setRegister(document)).getReport());
@@ -197,17 +208,49 @@ final class ErasureRequests {
     return HexFormat.fromHexDigitsToLong(id);
   }
 
-  /** A path cannot be compared, because the first request can have erased its last name. */
   private static void checkRepetition(
-      StoredErasure stored, StoredErasure.Builder requested, Arguments request, String key) {
-    String node = request.getText("node");
+      ClusterAccess cluster,
+      StoredErasure stored,
+      StoredErasure.Builder requested,
+      Arguments request,
+      String key) {
     if (!stored.getFieldsList().equals(requested.getFieldsList())
         || !stored.getReason().equals(requested.getReason())
-        || (!node.startsWith("/") && !stored.getNode().equals(NodeId.parse(node).toBytes()))) {
+        || !selectsTarget(cluster, request.getText("node"), stored)) {
       throw new NomadtreeException(
           ErrorCode.ID_REUSED,
           "idempotencyKey \"%s\" was used before with another erasure".formatted(key));
     }
+  }
+
+  /** A name that an erasure has replaced matches any name that no other node had at that time. */
+  private static boolean selectsTarget(
+      ClusterAccess cluster, String selector, StoredErasure stored) {
+    NodeId target = NodeId.of(stored.getNode());
+    if (!selector.startsWith("/")) {
+      return target.equals(NodeId.parse(selector));
+    }
+    long timestamp = stored.getTimestamp() - 1;
+    NodePath path =
+        cluster.getPaths().loadPositions(List.of(target), timestamp).findPath(target, timestamp);
+    SnapshotTree snapshot = new SnapshotTree(cluster, timestamp);
+    for (String name : cluster.getPaths().checkReadable(selector).reversed()) {
+      if (path == null || path.parent() == null) {
+        return false;
+      }
+      boolean isMatch =
+          path.name().equals(path.node().toString())
+              ? snapshot
+                  .findHolder(new SnapshotTree.Slot(path.parent().node(), name))
+                  .filter(Predicate.not(path.node()::equals))
+                  .isEmpty()
+              : NodeNames.selectsName(name, path.name());
+      if (!isMatch) {
+        return false;
+      }
+      path = path.parent();
+    }
+    return path != null && path.node().isRoot();
   }
 
   /** A former path could select another person's node, so an ended node needs its ID. */
@@ -232,32 +275,7 @@ final class ErasureRequests {
     return node;
   }
 
-  /**
-   * A field without a value can have a history, so it is accepted. But the report must not confirm
-   * the erasure of "Phone" while "phone" stays.
-   */
-  private static void checkSpelling(ClusterAccess cluster, NodeId node, List<String> fields) {
-    if (fields.isEmpty()) {
-      return;
-    }
-    List<String> currentFields =
-        ClusterAccess.await(createCalls(cluster).listFields(node, cluster.getLatestTimestamp()));
-    for (String field : fields) {
-      if (currentFields.contains(field)) {
-        continue;
-      }
-      for (String current : currentFields) {
-        if (current.strip().equalsIgnoreCase(field.strip()) && !fields.contains(current)) {
-          throw Arguments.createMalformed(
-              "node %s has no field \"%s\", but has \"%s\"; correct the name, or give both"
-                  .formatted(node, field, current));
-        }
-      }
-    }
-  }
-
-  /** Shows a misspelled name in a dry run. */
-  private static List<String> listFieldsWithValues(ClusterAccess cluster, StoredErasure erasure) {
+  static List<String> listFieldsWithValues(ClusterAccess cluster, StoredErasure erasure) {
     NodeId node = NodeId.of(erasure.getNode());
     return ClusterAccess.await(createCalls(cluster).listFields(node, erasure.getTimestamp()));
   }

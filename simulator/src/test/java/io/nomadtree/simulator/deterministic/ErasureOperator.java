@@ -26,6 +26,11 @@ record ErasureOperator(Simulation simulation, SimulatedCluster cluster) {
    * Returns once the values are gone from the current tree. Without fields, it erases the subtree.
    */
   StoredErasure erase(NodeId node, String... fields) {
+    return register(removeValues(node, fields));
+  }
+
+  /** The first half of {@link #erase}. */
+  ErasureDocument removeValues(NodeId node, String... fields) {
     StoredErasure request =
         StoredErasure.newBuilder()
             .setId(simulation.getRandom().nextLong())
@@ -34,18 +39,20 @@ record ErasureOperator(Simulation simulation, SimulatedCluster cluster) {
             .setAuthor(SimulatedCluster.OPERATOR.subject())
             .setGrants(Grants.toGrantSet(SimulatedCluster.OPERATOR).toByteString())
             .build();
-    ErasureDocument document =
-        cluster.call(
-            (core, _) ->
-                new Remover(
-                        createCalls(core),
-                        core.getReadServices().clock(),
-                        simulation.getRandom()::nextLong)
-                    .removeValues(
-                        request,
-                        // The simulation has no reverts.
-                        (_, _) -> CompletableFuture.completedFuture(List.of()),
-                        /* isDryRun= */ false));
+    return cluster.call(
+        (core, _) ->
+            new Remover(
+                    createCalls(core),
+                    core.getReadServices().clock(),
+                    simulation.getRandom()::nextLong)
+                .removeValues(
+                    request,
+                    // The simulation has no reverts.
+                    (_, _) -> CompletableFuture.completedFuture(List.of()),
+                    /* isDryRun= */ false));
+  }
+
+  StoredErasure register(ErasureDocument document) {
     return callRoot(ErasureRequest.newBuilder().setRegister(document)).getReport().getErasure();
   }
 

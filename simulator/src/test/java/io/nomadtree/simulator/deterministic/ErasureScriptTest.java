@@ -15,6 +15,7 @@ import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.protocol.Verdict;
 import io.nomadtree.protocol.VerdictStatus;
 import io.nomadtree.server.proto.ClusterChange;
+import io.nomadtree.server.proto.ErasureDocument;
 import io.nomadtree.server.proto.ErasureProgress;
 import io.nomadtree.server.proto.StoredErasure;
 import io.nomadtree.server.simulation.SimulatedNode;
@@ -32,6 +33,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Erasures on a running cluster. Each script searches all disks, the archive and the devices. */
 class ErasureScriptTest extends ErasureTestBase {
@@ -141,6 +143,25 @@ class ErasureScriptTest extends ErasureTestBase {
     assertThat(portal.getMonitor().listReplica())
         .extracting(Node::getName)
         .containsExactlyInAnyOrder("", "west", "bolt");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void sparesADuplicateThatIsOpenedAgain(boolean isDuringErasure) {
+    NodeId duplicate = NodeId.ofEnsured(west, "1002");
+    commit(office, tx -> tx.set(tx.ensure(west, "1002"), "phone", "former-phone"));
+    commit(office, tx -> tx.merge(duplicate, customer));
+    ErasureDocument early = isDuringErasure ? operator.removeValues(customer, "phone") : null;
+    sync(office);
+    commit(office, tx -> tx.set(tx.ensure(west, "1002"), "phone", "other-phone"));
+
+    StoredErasure erasure =
+        complete(
+            operator.register(early != null ? early : operator.removeValues(customer, "phone")));
+
+    assertThat(getFields(rep, duplicate).get("phone").getText()).isEqualTo("other-phone");
+    assertThat(erasure.getExclusions().getMovedNodesList()).containsExactly(duplicate.toBytes());
+    assertThat(listCopies(store, PHONE)).isEmpty();
   }
 
   @Test
