@@ -265,6 +265,7 @@ final class Attempt {
               .setAttempt(key)
               .setRound(roundsByShard.merge(shardId, locks.isEmpty() ? 0 : 1, Integer::sum))
               .setLocks(locks)
+              .setDeclaresAllWrites(true)
               .setLockTimeoutMillis(
                   isOrdered ? ORDERED_LOCK_TIMEOUT_MILLIS : SHORT_LOCK_TIMEOUT_MILLIS)
               .setQuery(round.getValue().buildQuery())

@@ -6,7 +6,6 @@ import io.nomadtree.core.Values;
 import io.nomadtree.core.codec.DecodedOperation;
 import io.nomadtree.core.rules.CompiledRules;
 import io.nomadtree.protocol.Operation;
-import io.nomadtree.protocol.Value;
 import io.nomadtree.server.proto.LockMode;
 import io.nomadtree.server.rpc.ShardMap;
 import io.nomadtree.server.rules.SourceLoader;
@@ -100,7 +99,7 @@ final class Planner {
       needs.addLock(block, Lock.EXCLUSIVE);
     }
     if (insertion.fields().hasLiveReference()) {
-      insertion.fields().listLiveReferences().values().forEach(node -> planNode(node, Lock.READ));
+      insertion.fields().listLiveReferences().values().forEach(node -> planNode(node, Lock.WRITE));
     }
   }
 
@@ -124,7 +123,7 @@ final class Planner {
         } else {
           planSubtree(operation.getMerge().getNode(), base);
         }
-        planNode(operation.getMerge().getInto(), Lock.READ);
+        planNode(operation.getMerge().getInto(), Lock.WRITE);
       }
       case EXPECT_CHILDREN ->
           planChildren(operation.getExpectChildren().getNode(), NodeHistory.LATEST);
@@ -145,7 +144,9 @@ final class Planner {
       field.planned = field.needed;
       needs.addField(field, 1, access.isOverwrite() ? base : NodeHistory.LATEST);
     }
-    planValue(access.operand());
+    if (Values.isLiveReference(access.operand())) {
+      planNode(access.operand().getReference().getNode(), Lock.WRITE);
+    }
   }
 
   private NodeId planNode(ByteString nodeBytes, Lock partitionLock) {
@@ -184,12 +185,6 @@ final class Planner {
     NodeId node = planNode(nodeBytes, Lock.EXCLUSIVE);
     if (!isNew(node)) {
       needs.children.add(new ReadRequests.Since(node, since));
-    }
-  }
-
-  private void planValue(Value value) {
-    if (Values.isLiveReference(value)) {
-      planNode(value.getReference().getNode(), Lock.READ);
     }
   }
 

@@ -56,8 +56,16 @@ final class TreeOverlay implements TreeEffects {
     effects.begin(transaction);
   }
 
+  /**
+   * Returns the transaction's records, and locks the partition of each for writing. That lock is
+   * all that tells the read gate, and so each read, head and fold, that a record can still arrive.
+   */
   List<EffectWriter.Part> commit() {
-    return effects.finish();
+    List<EffectWriter.Part> records = effects.finish();
+    for (EffectWriter.Part record : records) {
+      tree.lockPartition(new NodeId(record.placementKey(), 0, 0), Lock.WRITE);
+    }
+    return records;
   }
 
   void rollBack() {
@@ -214,8 +222,6 @@ final class TreeOverlay implements TreeEffects {
 
   @Override
   public void addReferences(NodeId target, List<NodeId> sources, Writer writer) {
-    // The root is live without a fact, so nothing else need have locked its partition.
-    tree.lockPartition(target, Lock.READ);
     for (NodeId source : sources) {
       overlay.addReference(new Reference(target, source, writer));
       undoLog.add(() -> overlay.removeLastReference(target));

@@ -17,12 +17,17 @@ public final class PackedLocks {
     lock.writeTo(output);
   }
 
-  static List<LockEntry> decode(ByteString serialized) {
+  /** Unless the attempt {@code declaresAllWrites}, it can write to each partition that it locks. */
+  static List<LockEntry> decode(ByteString serialized, boolean declaresAllWrites) {
     List<LockEntry> entries = new ArrayList<>();
     for (PackedReader input = new PackedReader(serialized); input.hasNext(); ) {
       LockKey key =
           new LockKey(LockTarget.forNumber(input.readInt()), input.readNode(), input.readText());
-      entries.add(new LockEntry(key, Lock.read(input)));
+      Lock lock = Lock.read(input);
+      boolean canHideWrite = key.isPartition() && !declaresAllWrites;
+      entries.add(
+          new LockEntry(
+              key, canHideWrite ? lock.widen(Lock.WRITE, /* isPartition= */ true) : lock));
     }
     return entries;
   }

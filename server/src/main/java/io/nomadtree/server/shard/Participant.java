@@ -40,7 +40,9 @@ public final class Participant {
       for (PreparedRound round : rounds) {
         LockHolder holder =
             lockTable.grant(
-                round.getAttempt(), PackedLocks.decode(round.getLocks()), round::getToken);
+                round.getAttempt(),
+                PackedLocks.decode(round.getLocks(), round.getDeclaresAllWrites()),
+                round::getToken);
         holder.confirmedRound = Math.max(holder.confirmedRound, round.getRound());
         // An earlier leader can have answered.
         holder.lowestTimestamp = holder.token;
@@ -88,7 +90,7 @@ public final class Participant {
     }
     lockTable.acquire(
         request.getAttempt(),
-        PackedLocks.decode(request.getLocks()),
+        PackedLocks.decode(request.getLocks(), request.getDeclaresAllWrites()),
         request.getLockTimeoutMillis(),
         outcome -> {
           if (outcome == PrepareResponse.Outcome.PREPARED) {
@@ -157,7 +159,8 @@ public final class Participant {
             .setAttempt(holder.attempt)
             .setToken(holder.token)
             .setRound(request.getRound())
-            .setLocks(request.getLocks());
+            .setLocks(request.getLocks())
+            .setDeclaresAllWrites(request.getDeclaresAllWrites());
     CompletableFuture<Void> applied = leadership.append(ShardEntry.newBuilder().setPrepare(round));
     CompletableFuture<LogPosition> logged = new CompletableFuture<>();
     CompletableFuture<Void> confirmation =

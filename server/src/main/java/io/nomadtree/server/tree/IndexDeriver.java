@@ -110,6 +110,30 @@ final class IndexDeriver {
     return entries;
   }
 
+  /**
+   * Returns the reference entries that the index lacks of {@code record}, if that is no change of
+   * the tree. Release 0.4.0 could store a head or a segment without such a record.
+   */
+  static List<SortedEntries.Entry> findUnindexedReferences(
+      EncodedWrite record, IntFunction<RangeCursor> indexOpener) {
+    List<SortedEntries.Entry> missing = new ArrayList<>(0);
+    if (!record.changesTree()) {
+      putStructure(
+          record,
+          EncodedBlockWrite::encodePointer,
+          (key, value) -> {
+            if (TreeKeys.isReferenceKey(key)) {
+              RangeCursor index = indexOpener.apply(Fingerprints.ofEdges(TreeKeys.getNode(key)));
+              index.seek(key);
+              if (!index.isWithin(key)) {
+                missing.add(new SortedEntries.Entry(key, value));
+              }
+            }
+          });
+    }
+    return missing;
+  }
+
   /** Passes all entries of {@code record} but its field versions to {@code output}. */
   private static void putStructure(
       EncodedWrite record,

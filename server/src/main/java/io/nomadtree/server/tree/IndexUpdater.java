@@ -12,9 +12,9 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /**
- * One fold, or one step of pruning or of a sweep, of a partition. It changes a head, and adds the
- * keys that go with it to an update. It writes at most one segment, which replaces adjacent ones.
- * For one use.
+ * One fold, or one step of pruning, of a sweep or of a verification, of a partition. It changes a
+ * head, and adds the keys that go with it to an update. It writes at most one segment, which
+ * replaces adjacent ones. For one use.
  */
 final class IndexUpdater {
   /** Larger segments are merged once this many have similar sizes. */
@@ -32,7 +32,7 @@ final class IndexUpdater {
   private long heapBytes;
   private final List<StoredSegment> segments;
 
-  /** The entries that follow {@link #segments}. */
+  /** The entries that {@link #segments} lack. */
   private SortedEntries foldedEntries = SortedEntries.EMPTY;
 
   /**
@@ -134,6 +134,53 @@ final class IndexUpdater {
     }
   }
 
+  /**
+   * Compares the next records up to {@code finalThrough} with a head that is not {@link
+   * LoadedHead#isVerified}. It adds the references that a segment lacks, or drops a summary that
+   * can lack one.
+   */
+  void verify(long finalThrough) {
+    long from = head.getVerifiedThrough();
+    int index = findSegmentAfter(from);
+    int endIndex = Math.min(index + 1, segments.size());
+    boolean isIndexed = from < head.getIndexedThrough();
+    long rangeEnd =
+        index < endIndex
+            ? segments.get(index).getThrough()
+            : isIndexed ? head.getIndexedThrough() : LoadedHead.getThrough(head);
+    long end = Math.min(finalThrough, rangeEnd);
+    if (end <= from) {
+      return;
+    }
+
+    List<SortedEntries.Entry> missing = new ArrayList<>();
+    try (var cursor = new RecordCursor(cache.store, placementKey, from)) {
+      List<EncodedWrite> records =
+          takeCommits(cursor, end, RecordCursor.limitBytes(limits.getStepBytes()));
+      records.forEach(
+          record -> missing.addAll(IndexDeriver.findUnindexedReferences(record, this::openIndex)));
+      head.setVerifiedThrough(
+          cursor.peekTimestamp() > end ? end : records.getLast().getTimestamp());
+    }
+    update.setChangesIndex(true);
+    if (missing.isEmpty()) {
+      return;
+    }
+    if (isIndexed) {
+      foldedEntries = SortedEntries.EMPTY.addAll(missing);
+      mergeSegments(index, endIndex);
+    } else {
+      head.clearSummary();
+    }
+  }
+
+  /** Drops the head and the segments, so that later steps derive them from all records again. */
+  void clearIndex() {
+    segments.forEach(segment -> SegmentWriter.deleteSegment(update, segment));
+    head.clear();
+    update.setChangesIndex(true).setDropsRows(true);
+  }
+
   private List<EncodedWrite> takeCommits(
       RecordCursor cursor, long lastTimestamp, Predicate<EncodedWrite> isFull) {
     return cursor.takeCommits(
@@ -184,6 +231,9 @@ final class IndexUpdater {
         IndexDeriver.deriveSegment(
             records,
             fingerprint -> cache.segments.iterateCursors(placementKey, segments, fingerprint));
+    if (LoadedHead.isVerified(head)) {
+      head.setVerifiedThrough(Math.max(head.getVerifiedThrough(), through));
+    }
     head.setIndexedThrough(through);
     update.setChangesIndex(true);
     // A head without a summary has not seen these records.

@@ -2,6 +2,7 @@ package io.nomadtree.server.tree;
 
 import io.nomadtree.server.proto.HeadSummary;
 import io.nomadtree.server.proto.PartitionHead;
+import io.nomadtree.server.proto.PartitionHeadOrBuilder;
 import io.nomadtree.server.proto.StoredSegment;
 import java.lang.ref.WeakReference;
 import java.util.List;
@@ -22,6 +23,9 @@ final class LoadedHead {
   final long indexedThrough;
   final long prunedThrough;
   final long sweepHorizon;
+
+  /** It can lack references above this timestamp. It is LATEST if the head {@link #isVerified}. */
+  final long verifiedThrough;
 
   /** Of the tail. */
   final Fingerprints fingerprints;
@@ -57,7 +61,8 @@ final class LoadedHead {
     tops = new PartitionTops(stored);
     HeadSummary summary = stored.getSummary();
     fingerprints = new Fingerprints(summary.getFingerprints());
-    through = Math.max(indexedThrough, summary.getThrough());
+    through = getThrough(stored);
+    verifiedThrough = isVerified(stored) ? NodeHistory.LATEST : stored.getVerifiedThrough();
     recentRecords =
         new RecentRecords(
             summary.getRecentRecords(),
@@ -72,6 +77,16 @@ final class LoadedHead {
     }
     segmentHeapBytes = heapBytes;
     indexBytes = byteCount;
+  }
+
+  /** As {@link #getThrough()}, for a stored head. */
+  static long getThrough(PartitionHeadOrBuilder stored) {
+    return Math.max(stored.getIndexedThrough(), stored.getSummary().getThrough());
+  }
+
+  /** Returns false if release 0.4.0 has stored a part of the head that is not checked yet. */
+  static boolean isVerified(PartitionHeadOrBuilder stored) {
+    return stored.getVerifiedThrough() >= getThrough(stored);
   }
 
   /** Returns a timestamp up to which it has all records. It lists the later ones. */
@@ -153,7 +168,8 @@ final class LoadedHead {
   PartitionHead.Builder serialize(long finalThrough, TreeLimits limits) {
     through = Math.max(through, finalThrough);
     recentRecords.trim(through, limits.getRecentRecordCount());
-    PartitionHead.Builder stored = serializeIndex();
+    PartitionHead.Builder stored =
+        serializeIndex().setVerifiedThrough(Math.min(verifiedThrough, through));
     tops.serialize(stored);
     serializeTail(
         stored

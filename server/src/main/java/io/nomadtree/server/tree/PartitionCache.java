@@ -19,6 +19,7 @@ final class PartitionCache {
   final TreeCaches caches;
   final ChangeTail changeTail;
   final SegmentReader segments;
+  final LateRecords lateRecords;
   final int treeId;
   private final Map<Long, Partition> partitionsByKey = new ConcurrentHashMap<>();
 
@@ -30,7 +31,9 @@ final class PartitionCache {
       BatchCounter batches,
       DirtyPartitions dirtyPartitions,
       TreeCaches caches,
-      ChangeFilter filter) {
+      ChangeFilter filter,
+      LateRecords lateRecords) {
+    this.lateRecords = lateRecords;
     this.store = store;
     this.batches = batches;
     this.dirtyPartitions = dirtyPartitions;

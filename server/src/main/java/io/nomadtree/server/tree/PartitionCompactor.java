@@ -59,6 +59,7 @@ public final class PartitionCompactor {
     this.horizon = horizon;
     limits = cache.caches.limits;
     baseBatchNumber = cache.batches.getAppliedNumber();
+    cache.lateRecords.startCompaction();
   }
 
   /**
@@ -79,7 +80,8 @@ public final class PartitionCompactor {
   }
 
   /**
-   * Prunes the partitions from {@code firstKey} on whose stored heads show expired history.
+   * Prunes the partitions from {@code firstKey} on whose stored heads show expired history, and
+   * verifies the heads of release 0.4.0.
    *
    * @return the key to continue with, unless all heads have been visited
    */
@@ -93,7 +95,7 @@ public final class PartitionCompactor {
           return OptionalLong.of(placementKey);
         }
         PartitionHead head = cursor.parseValue(PartitionHead.parser());
-        if (isPruningDue(head) || isSweepDue(head)) {
+        if (isPruningDue(head) || isSweepDue(head) || !LoadedHead.isVerified(head)) {
           compactPartition(placementKey, null, true);
         }
       }
@@ -147,6 +149,7 @@ public final class PartitionCompactor {
       return;
     }
     long finalThrough = finalTimestamps.applyAsLong(placementKey);
+    cache.lateRecords.recordFinality(placementKey, finalThrough);
     Partition.Snapshot snapshot = createSnapshot(placementKey, evicted, finalThrough);
     PartitionHead.Builder head = snapshot.head();
     PartitionUpdate.Builder update =
@@ -159,10 +162,14 @@ public final class PartitionCompactor {
         new IndexUpdater(cache, head, update, baseBatchNumber, this::reserveMemory);
     // A partition that is still written waits for a pass, whose rate is limited.
     boolean mayPrune = isPruning || head.getLastPrunableWrite() <= horizon;
-    if (mayPrune && isPruningDue(head) && !isFoldDue(head, URGENT_TAIL_FACTOR)) {
+    if (cache.lateRecords.contains(placementKey)) {
+      updater.clearIndex();
+    } else if (mayPrune && isPruningDue(head) && !isFoldDue(head, URGENT_TAIL_FACTOR)) {
       updater.prune(Math.min(horizon, finalThrough));
     } else if (isFoldDue(head, 1)) {
       updater.fold(finalThrough);
+    } else if (!LoadedHead.isVerified(head)) {
+      updater.verify(finalThrough);
     } else if (mayPrune && isSweepDue(head) && head.hasSummary()) {
       updater.sweep();
     } else if (head.getSummary().getTailBytes() >= limits.getIdleTailBytes()) {
@@ -172,6 +179,7 @@ public final class PartitionCompactor {
     if (update.getChangesIndex()
         && (!head.hasSummary()
             || isFoldDue(head, 1)
+            || !LoadedHead.isVerified(head)
             || (mayPrune && (isPruningDue(head) || isSweepDue(head))))) {
       unfinishedTasks.add(new DirtyPartitions.Task(placementKey, null, mayPrune));
     }

@@ -7,10 +7,13 @@ import io.nomadtree.server.rpc.Futures;
 import io.nomadtree.server.storage.RangeCursor;
 import io.nomadtree.server.storage.SortedEntries;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +25,8 @@ import org.jspecify.annotations.Nullable;
 final class PartitionReader implements AutoCloseable {
   /** The headers of a larger block are cached separately, so that they outlast its fields. */
   private static final int LARGE_BLOCK_BYTES = 64 << 10;
+
+  private record UnindexedReferences(long since, SortedEntries entries) {}
 
   private final PartitionCache cache;
   private final long batchNumber;
@@ -40,6 +45,9 @@ final class PartitionReader implements AutoCloseable {
 
   /** Unless it is large, its blocks get no rows, which would displace those of validation. */
   private @Nullable Long traversedPartition;
+
+  /** The results of {@link #readUnindexedReferences}, by placement key. */
+  private final Map<Long, UnindexedReferences> unindexedReferencesByKey = new HashMap<>(0);
 
   PartitionReader(PartitionCache cache) {
     this.cache = cache;
@@ -92,6 +100,17 @@ final class PartitionReader implements AutoCloseable {
   }
 
   private RangeCursor openIndex(long placementKey, int fingerprint, long oldestTimestamp) {
+    return openParts(placementKey, current -> current.openCursors(fingerprint, oldestTimestamp));
+  }
+
+  private RangeCursor openSegments(long placementKey, int fingerprint) {
+    return openParts(
+        placementKey,
+        current -> cache.segments.openCursors(placementKey, current.head.segments, fingerprint));
+  }
+
+  private RangeCursor openParts(
+      long placementKey, Function<PartitionIndex, List<RangeCursor>> opener) {
     boolean[] isReopened = {false};
     return IndexCursor.open(
         () -> {
@@ -100,7 +119,7 @@ final class PartitionReader implements AutoCloseable {
             cache.batches.awaitStartedBatch();
           }
           isReopened[0] = true;
-          return getPartition(placementKey).openCursors(fingerprint, oldestTimestamp);
+          return opener.apply(getPartition(placementKey));
         });
   }
 
@@ -111,6 +130,41 @@ final class PartitionReader implements AutoCloseable {
   RangeCursor openIndexForTraversal(long placementKey, int fingerprint, long oldestTimestamp) {
     beginTraversal(placementKey);
     return openIndex(placementKey, fingerprint, oldestTimestamp);
+  }
+
+  /** Returns a cursor that has at least the references to {@code target} after {@code since}. */
+  RangeCursor openReferences(NodeId target, long since) {
+    long placementKey = target.placementKey();
+    SortedEntries unindexed = readUnindexedReferences(placementKey, since);
+    RangeCursor indexed = openIndex(placementKey, Fingerprints.ofEdges(target));
+    return unindexed.getByteCount() == 0
+        ? indexed
+        : IndexCursor.merge(List.of(indexed, unindexed.openCursor()));
+  }
+
+  /** Until a head of release 0.4.0 is verified, the records have the references that it lacks. */
+  private SortedEntries readUnindexedReferences(long placementKey, long since) {
+    long verifiedThrough = getPartition(placementKey).head.verifiedThrough;
+    if (Math.max(since, verifiedThrough) == NodeHistory.LATEST) {
+      return SortedEntries.EMPTY;
+    }
+
+    UnindexedReferences known = unindexedReferencesByKey.get(placementKey);
+    if (known == null || known.since > since) {
+      cache.dirtyPartitions.markDue(placementKey);
+      List<SortedEntries.Entry> entries = new ArrayList<>(0);
+      try (var cursor =
+          new RecordCursor(cache.store, placementKey, Math.max(since, verifiedThrough))) {
+        for (EncodedWrite record; (record = cursor.takeRecord()) != null; ) {
+          entries.addAll(
+              IndexDeriver.findUnindexedReferences(
+                  record, fingerprint -> openSegments(placementKey, fingerprint)));
+        }
+      }
+      known = new UnindexedReferences(since, SortedEntries.EMPTY.addAll(entries));
+      unindexedReferencesByKey.put(placementKey, known);
+    }
+    return known.entries;
   }
 
   void beginTraversal(long placementKey) {

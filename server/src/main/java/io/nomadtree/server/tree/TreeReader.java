@@ -197,7 +197,7 @@ public final class TreeReader implements Ancestry, AutoCloseable {
   public List<ReferenceWrite> readReferences(NodeId target, long since) {
     byte[] prefix = TreeKeys.createReferencePrefix(target).build();
     List<ReferenceWrite> references = new ArrayList<>(0);
-    RangeCursor cursor = partitions.openIndex(target.placementKey(), Fingerprints.ofEdges(target));
+    RangeCursor cursor = partitions.openReferences(target, since);
     for (cursor.seek(prefix);
         cursor.isWithin(prefix) && TreeKeys.getTimestamp(cursor.getKey()) > since;
         cursor.next()) {

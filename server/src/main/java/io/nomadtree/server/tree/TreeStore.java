@@ -67,7 +67,9 @@ public final class TreeStore {
     dirtyPartitions.load(store, batches.getStartedNumber(), dirtySince);
     changeFilter = new ChangeFilter(store, clock, caches.getTableSizeShift());
     recentChanges = new RecentChanges(batches.getStartedNumber());
-    cache = new PartitionCache(store, batches, dirtyPartitions, caches, changeFilter);
+    cache =
+        new PartitionCache(
+            store, batches, dirtyPartitions, caches, changeFilter, new LateRecords(store, clock));
   }
 
   /** Returns the tree's replacement after its keys were written directly, in earlier batches. */
@@ -280,6 +282,7 @@ public final class TreeStore {
     }
     long placementKey = update.getPlacementKey();
     batch.put(TreeKeys.createHeadKey(placementKey), update.getHead());
+    cache.lateRecords.recordHead(placementKey, update.getHead());
     for (int i = 0; i < update.getPutKeysCount(); i++) {
       batch.put(update.getPutKeys(i).toByteArray(), update.getPutValues(i));
     }
@@ -303,6 +306,9 @@ public final class TreeStore {
     long placementKey = record.getPlacementKey();
     batch.put(record.createKey(), record.getSerialized());
     dirtyPartitions.addRecord(record, batchNumber, batch);
+    if (cache.lateRecords.addIfLate(record)) {
+      batch.onWritten(() -> dirtyPartitions.markDue(placementKey));
+    }
     record.forEachEdge(
         edge -> {
           if (edge.isLink()) {

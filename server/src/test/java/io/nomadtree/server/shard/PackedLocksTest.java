@@ -23,7 +23,9 @@ class PackedLocksTest {
       PackedLocks.write(output, expected.getLast(), Lock.READ);
     }
 
-    assertThat(PackedLocks.decode(output.build())).map(entry -> entry.key).isEqualTo(expected);
+    assertThat(PackedLocks.decode(output.build(), /* declaresAllWrites= */ true))
+        .map(entry -> entry.key)
+        .isEqualTo(expected);
   }
 
   @Test
@@ -37,5 +39,19 @@ class PackedLocksTest {
     assertThat(Lock.WRITE.covers(Lock.EXCLUSIVE, /* isPartition= */ true)).isFalse();
     assertThat(escrow.covers(Lock.READ, /* isPartition= */ false)).isFalse();
     assertThat(escrow.covers(escrow, /* isPartition= */ false)).isFalse();
+  }
+
+  @Test
+  void countsReadLockAsWriteUnlessTheAttemptDeclaresAllWrites() {
+    PackedWriter output = new PackedWriter(64);
+    PackedLocks.write(output, LockKey.ofPartition(NodeId.ROOT), Lock.READ);
+    PackedLocks.write(output, LockKey.ofField(new Cell(NodeId.ROOT, "price")), Lock.READ);
+
+    assertThat(PackedLocks.decode(output.build(), /* declaresAllWrites= */ true))
+        .map(entry -> entry.lock)
+        .containsExactly(Lock.READ, Lock.READ);
+    assertThat(PackedLocks.decode(output.build(), /* declaresAllWrites= */ false))
+        .map(entry -> entry.lock)
+        .containsExactly(Lock.WRITE, Lock.READ);
   }
 }

@@ -6,11 +6,10 @@ import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.Logger;
 import ch.qos.logback.classic.spi.ILoggingEvent;
 import ch.qos.logback.core.read.ListAppender;
-import io.nomadtree.server.rpc.Futures;
 import io.nomadtree.server.simulation.Seeds;
 import java.util.List;
+import java.util.function.LongFunction;
 import org.junit.jupiter.api.Test;
-import org.slf4j.LoggerFactory;
 
 /**
  * Runs the server and the SDK under seeded faults. docs/internals/testing.md shows how to replay a
@@ -20,6 +19,7 @@ class DeterministicSimulationTest {
   private static final int SEED_COUNT = 300;
   private static final int CONFLICT_SEED_COUNT = 300;
   private static final int STORM_SEED_COUNT = 20;
+  private static final int FOLD_SEED_COUNT = 20;
   private static final int RESEND_SEED_COUNT = 50;
   private static final int RESTORE_SEED_COUNT = 20;
   private static final int ORDER_SEED_COUNT = 6;
@@ -72,18 +72,7 @@ class DeterministicSimulationTest {
 
   @Test
   void keepsEveryPromiseAndRecoversAfterTheFaultsEnd() {
-    // A pool task reports an invariant violation as a logged error, and the request is retried.
-    ListAppender<ILoggingEvent> errors = new ListAppender<>();
-    errors.start();
-    Logger logger = (Logger) LoggerFactory.getLogger(Futures.class);
-    logger.setLevel(Level.ERROR);
-    logger.addAppender(errors);
-    try {
-      Seeds.runEach(SEED_COUNT, seed -> totals.addRun(Scenario.run(seed)));
-    } finally {
-      logger.detachAppender(errors);
-    }
-    assertThat(errors.list).isEmpty();
+    runWithoutLoggedErrors(SEED_COUNT, Scenario::run);
     totals.assertReached(REQUIRED_EVENTS, SEED_COUNT);
   }
 
@@ -97,6 +86,12 @@ class DeterministicSimulationTest {
   void commitsAtomicallyWhileOffersToWitnessesFail() {
     Seeds.runEach(STORM_SEED_COUNT, seed -> totals.addRun(StormScenario.run(seed)));
     totals.assertReached(List.of("commits", "fallbacks"), STORM_SEED_COUNT);
+  }
+
+  @Test
+  void indexesEveryRecordWhileFoldsRaceWithCommits() {
+    runWithoutLoggedErrors(FOLD_SEED_COUNT, FoldScenario::run);
+    totals.assertReached(List.of("commits", "refusals"), FOLD_SEED_COUNT);
   }
 
   @Test
@@ -139,5 +134,23 @@ class DeterministicSimulationTest {
           .isEqualTo(Scenario.run(seed).traceHash())
           .isNotEqualTo(Scenario.run(-seed).traceHash());
     }
+  }
+
+  /**
+   * A pool task or the tree reports an invariant violation as a logged error, and then recovers.
+   */
+  private void runWithoutLoggedErrors(int seedCount, LongFunction<RunResult> scenario) {
+    ListAppender<ILoggingEvent> errors = new ListAppender<>();
+    errors.start();
+    for (Logger logger : SeedRunner.listInvariantLoggers()) {
+      logger.setLevel(Level.ERROR);
+      logger.addAppender(errors);
+    }
+    try {
+      Seeds.runEach(seedCount, seed -> totals.addRun(scenario.apply(seed)));
+    } finally {
+      SeedRunner.listInvariantLoggers().forEach(logger -> logger.detachAppender(errors));
+    }
+    assertThat(errors.list).isEmpty();
   }
 }

@@ -5,6 +5,7 @@ import ch.qos.logback.classic.Logger;
 import ch.qos.logback.classic.spi.ILoggingEvent;
 import ch.qos.logback.core.AppenderBase;
 import io.nomadtree.server.rpc.Futures;
+import io.nomadtree.server.tree.TreeStore;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
@@ -24,27 +25,18 @@ public final class SeedRunner {
   private static final int MAX_MESSAGE_LENGTH = 1500;
   private static final Duration SEED_TIMEOUT = Duration.ofMinutes(1);
   private static final Map<String, LongFunction<RunResult>> SCENARIOS =
-      Map.of(
-          "full",
-          Scenario::run,
-          "storm",
-          StormScenario::run,
-          "conflict",
-          ConflictScenario::run,
-          "archive",
-          ArchiveScenario::run,
-          "restore",
-          RestoreScenario::run,
-          "resend",
-          ResendScenario::run,
-          "reorder",
-          ReorderScenario::run,
-          "rules",
-          ReorderScenario::runWithRules,
-          "orders",
-          OrderScenario::run,
-          "small",
-          SmallHistory::run);
+      Map.ofEntries(
+          Map.entry("full", Scenario::run),
+          Map.entry("storm", StormScenario::run),
+          Map.entry("fold", FoldScenario::run),
+          Map.entry("conflict", ConflictScenario::run),
+          Map.entry("archive", ArchiveScenario::run),
+          Map.entry("restore", RestoreScenario::run),
+          Map.entry("resend", ResendScenario::run),
+          Map.entry("reorder", ReorderScenario::run),
+          Map.entry("rules", ReorderScenario::runWithRules),
+          Map.entry("orders", OrderScenario::run),
+          Map.entry("small", SmallHistory::run));
 
   private record ActiveSeed(long seed, Instant deadline) {}
 
@@ -60,7 +52,7 @@ public final class SeedRunner {
   public static void main(String[] arguments) throws InterruptedException {
     if (arguments.length != 3 || !SCENARIOS.containsKey(arguments[0])) {
       System.err.println(
-          "usage: run-seeds full|storm|conflict|archive|restore|resend|reorder|rules|orders|small FIRST_SEED SEED_COUNT");
+          "usage: run-seeds full|storm|fold|conflict|archive|restore|resend|reorder|rules|orders|small FIRST_SEED SEED_COUNT");
       System.exit(2);
     }
     long firstSeed = Long.parseLong(arguments[1]);
@@ -88,9 +80,17 @@ public final class SeedRunner {
           }
         };
     appender.start();
-    Logger logger = (Logger) LoggerFactory.getLogger(Futures.class);
-    logger.setLevel(Level.ERROR);
-    logger.addAppender(appender);
+    for (Logger logger : listInvariantLoggers()) {
+      logger.setLevel(Level.ERROR);
+      logger.addAppender(appender);
+    }
+  }
+
+  /** Returns the loggers of the broken invariants from which a node recovers. */
+  static List<Logger> listInvariantLoggers() {
+    return Stream.of(Futures.class.getName(), TreeStore.class.getPackageName())
+        .map(name -> (Logger) LoggerFactory.getLogger(name))
+        .toList();
   }
 
   private void runSeeds(long firstSeed, long seedCount) throws InterruptedException {
