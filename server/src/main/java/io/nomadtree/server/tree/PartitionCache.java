@@ -167,10 +167,6 @@ final class PartitionCache {
         caches.partitions.evict(partition);
       }
     }
-  }
-
-  /** Drops the copies of the partition's recent changes. */
-  void removeChanges(long placementKey) {
     changeTail.removePartition(placementKey);
     caches.netChanges.remove(treeId, placementKey);
   }

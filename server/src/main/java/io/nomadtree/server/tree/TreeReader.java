@@ -9,6 +9,7 @@ import io.nomadtree.protocol.Node;
 import io.nomadtree.protocol.Value;
 import io.nomadtree.server.proto.ReferenceWrite;
 import io.nomadtree.server.proto.StoredFieldVersion;
+import io.nomadtree.server.rpc.Futures;
 import io.nomadtree.server.storage.Messages;
 import io.nomadtree.server.storage.RangeCursor;
 import java.util.ArrayDeque;
@@ -186,10 +187,17 @@ public final class TreeReader implements Ancestry, AutoCloseable {
         : write.getOperand();
   }
 
-  /** Returns the serialized value of a field that the commit at {@code timestamp} wrote. */
+  /**
+   * Returns the serialized value of a field that the commit at {@code timestamp} wrote. It throws
+   * {@code UNAVAILABLE} if pruning has removed that write since the caller read its record.
+   */
   ByteString readVersionValue(Cell cell, long timestamp) {
     List<ByteString> versions = new ArrayList<>(1);
     forEachVersion(cell, timestamp, 1, 0, versions::add);
+    if (versions.isEmpty()) {
+      throw Futures.createUnavailable(
+          "field \"%s\" of node %s was pruned during the read".formatted(cell.name(), cell.node()));
+    }
     return new EncodedVersion(versions.getFirst()).getValue();
   }
 

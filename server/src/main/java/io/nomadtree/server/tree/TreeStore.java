@@ -210,7 +210,6 @@ public final class TreeStore {
     batch.onWritten(
         () -> {
           cache.removePartition(placementKey);
-          cache.removeChanges(placementKey);
           dirtyPartitions.markDue(placementKey);
           batches.finishBatch(batchNumber);
         });

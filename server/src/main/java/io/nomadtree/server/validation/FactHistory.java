@@ -243,6 +243,11 @@ final class FactHistory {
     }
   }
 
+  /** Returns whether a sweep can have dropped field versions of {@code node} above {@code base}. */
+  boolean canHaveSweptVersions(NodeId node, long base) {
+    return findSweptRemoval(node, base, _ -> true) != null;
+  }
+
   /**
    * Returns the newest delete above {@code base} that meets {@code condition}, of those whose
    * removed fields a sweep can have dropped. Only an ensured node can be live again afterwards.

@@ -31,6 +31,9 @@ record SuccessorGuard(
     for (Writer writer : fieldWriters.listConflicting(cell, kind, since)) {
       checkWriter(writer, cell.node());
     }
+    if (history.canHaveSweptVersions(cell.node(), since)) {
+      throw Failure.createPrunedSuccessorConflict(cell.node());
+    }
   }
 
   /** Checks an addition against {@code field} of the nodes that it was forwarded from. */

@@ -117,6 +117,30 @@ class TreeStoreTest {
   }
 
   @Test
+  void extendsNoSummaryWithAnAdditionThatIsSwept() {
+    PartitionWrite.Builder insert = TreeFixture.createRecord(0, 10);
+    NodeId node = TreeFixture.addInsert(insert, NodeId.ROOT, "draft");
+    tree.apply(insert);
+    try (TreeReader reader = tree.openReader()) {
+      reader.loadNetChanges(0, 0, 10, false);
+    }
+    PartitionWrite.Builder addition = TreeFixture.createRecord(0, 20);
+    TreeFixture.addField(addition, new Cell(node, "total"), OperationKind.ADD, 1);
+    tree.apply(addition);
+    PartitionWrite.Builder delete = TreeFixture.createRecord(0, 30);
+    TreeFixture.addDelete(delete, node, NodeId.ROOT, "draft");
+    tree.apply(delete);
+    tree.prune(30);
+    tree.apply(createAddition(40, 1));
+
+    try (TreeReader reader = tree.openReader()) {
+      assertThat(reader.loadNetChanges(0, 30, 40, false).listFields(_ -> true, null, null, 1 << 20))
+          .map(NetChanges.FieldChange::cell)
+          .containsExactly(BALANCE);
+    }
+  }
+
+  @Test
   void secondDownloadRereadsNoChangesOfACachedSummary() {
     assertThat(countStepsOfSecondSummaryLoad(64 << 20)).isLessThan(100);
   }

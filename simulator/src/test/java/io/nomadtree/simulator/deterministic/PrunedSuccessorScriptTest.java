@@ -26,6 +26,23 @@ class PrunedSuccessorScriptTest extends ScriptedTestBase {
     assertWaitsForPrunedHistory(sale);
   }
 
+  @Test
+  void additionDoesNotPassAStockCountThatIsSwept() {
+    NodeId totals = shareEnsured(acme, "totals");
+    BackupOperator.Backup backup = createBackup();
+    TransactionId sale = commit(rep, tx -> tx.add(totals, "stock", -1));
+    sync(office);
+    commit(office, tx -> tx.max(totals, "stock", 40));
+    restoreAndSyncInOrder(backup, office);
+    commit(office, tx -> tx.delete(totals));
+    runUntilPruned();
+    commit(office, tx -> tx.ensure(acme, "totals"));
+
+    syncInOrder(rep);
+
+    assertWaitsForPrunedHistory(sale);
+  }
+
   /** An ensure of a live node changes nothing, so the server cannot rule out a pruned one. */
   @Test
   void deleteOfAnEnsuredNodeWaitsAlthoughItHasNoSuccessor() {
@@ -68,11 +85,15 @@ class PrunedSuccessorScriptTest extends ScriptedTestBase {
   }
 
   private void resendAfterPruning() {
+    runUntilPruned();
+    syncInOrder(rep);
+  }
+
+  private void runUntilPruned() {
     rep.getMonitor().allowPinLoss();
     for (int second = 0; second < 120; second++) {
       commit(office, tx -> tx.add(bolt, "stock", 1));
       simulation.runFor(1000);
     }
-    syncInOrder(rep);
   }
 }
