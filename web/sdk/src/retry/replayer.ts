@@ -240,9 +240,13 @@ class Attempt {
       addConflict(error);
     } else if (this.plan.verdict?.waiting?.conflictingIndexes.includes(operationIndex)) {
       // Any other operation conflicts only with the end of its node, which no consent passes.
-      const consentToken = ["insert", "expect", "expectChildren"].includes(operation.op)
-        ? undefined
-        : this.#createConsentToken(operationIndex, operation);
+      const acceptsConsent =
+        operation.op === "expect"
+          ? Boolean(operation.otherwise?.length)
+          : !["insert", "expectChildren"].includes(operation.op);
+      const consentToken = acceptsConsent
+        ? this.#createConsentToken(operationIndex, operation)
+        : undefined;
       if (consentToken && this.plan.consent?.includes(consentToken)) {
         this.#appendConsented(operation);
         return;

@@ -6,6 +6,7 @@ import io.nomadtree.protocol.Receipt;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.Verdict;
 import io.nomadtree.protocol.VerdictStatus;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Derives claims from verdicts, also from those that releases before 0.4.0 have stored. */
@@ -49,14 +50,19 @@ public final class Claims {
   }
 
   private static Claim convertReceipt(Transaction transaction, Verdict verdict) {
-    Receipt receipt = verdict.getReceipt();
-    Claim.Builder claim = Claim.newBuilder().setTimestamp(receipt.getTimestamp());
-    if (verdict.getStatus() == VerdictStatus.COMMITTED) {
-      return claim.addAllFallbackIndexes(verdict.getFallbackIndexesList()).build();
-    }
+    return Claim.newBuilder()
+        .setTimestamp(verdict.getReceipt().getTimestamp())
+        .addAllFallbackIndexes(
+            verdict.getStatus() == VerdictStatus.COMMITTED
+                ? verdict.getFallbackIndexesList()
+                : listFallbackIndexes(transaction, verdict.getReceipt()))
+        .build();
+  }
+
+  /** Returns the operations of {@code transaction} that {@code receipt} lists as fallbacks. */
+  public static List<Integer> listFallbackIndexes(Transaction transaction, Receipt receipt) {
     // The indexes of a receipt do not count the resolve that begins a retry.
     int offset = transaction.hasFirstAttempt() ? 1 : 0;
-    receipt.getFallbackIndexesList().forEach(index -> claim.addFallbackIndexes(index + offset));
-    return claim.build();
+    return receipt.getFallbackIndexesList().stream().map(index -> index + offset).toList();
   }
 }

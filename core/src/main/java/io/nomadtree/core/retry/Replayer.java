@@ -262,7 +262,7 @@ public final class Replayer {
                 RetryConflict.Current.NONE,
                 null));
       } else if (successorConflictIndexes.contains(index)) {
-        String token = writesExistingNode(operation) ? createConsentToken(index, operation) : null;
+        String token = acceptsConsent(operation) ? createConsentToken(index, operation) : null;
         if (amendments.consentTokens.contains(token)) {
           appendConsented(operation);
           return;
@@ -385,8 +385,10 @@ public final class Replayer {
   }
 
   /** Any other operation conflicts only with the end of its node, which no consent passes. */
-  private static boolean writesExistingNode(Operation operation) {
-    return !operation.hasInsert() && !operation.hasExpect() && !operation.hasExpectChildren();
+  private static boolean acceptsConsent(Operation operation) {
+    return operation.hasExpect()
+        ? operation.getExpect().getOtherwiseCount() > 0
+        : !operation.hasInsert() && !operation.hasExpectChildren();
   }
 
   private static NomadtreeException createAmendmentRefused(Transaction original) {

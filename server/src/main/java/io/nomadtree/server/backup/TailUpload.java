@@ -71,6 +71,7 @@ public final class TailUpload {
         // Work that was itself recovered keeps the fallbacks that it has gained since.
         claim =
             claim.toBuilder()
+                .clearHasUnknownFallbacks()
                 .clearFallbackIndexes()
                 .addAllFallbackIndexes(verdict.getFallbackIndexesList())
                 .build();

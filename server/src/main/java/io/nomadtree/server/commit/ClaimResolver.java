@@ -2,6 +2,7 @@ package io.nomadtree.server.commit;
 
 import io.nomadtree.core.Claims;
 import io.nomadtree.core.Placeholders;
+import io.nomadtree.core.codec.DecodedOperation;
 import io.nomadtree.protocol.Claim;
 import io.nomadtree.protocol.EpochOrigin;
 import io.nomadtree.protocol.Receipt;
@@ -58,7 +59,7 @@ record ClaimResolver(UploadContext upload, Chain chain, ResolutionTracker resolu
           limitClaim(presented, queued), Math.max(presented.getTimestamp(), presented.getOrigin()));
     }
     if (hasFailed || (presented == null && !upload.epochs().isCurrent(envelope.getEpoch()))) {
-      return createUnclaimed(envelope);
+      return createUnclaimed(queued);
     }
     return chain.hasLostView()
         ? createOwn(Claim.getDefaultInstance(), envelope.getBase())
@@ -69,18 +70,38 @@ record ClaimResolver(UploadContext upload, Chain chain, ResolutionTracker resolu
    * For work that can have committed at any timestamp above the cut and its base: its SDK sends no
    * claims, or it had waited, and the server can have retried it in the lost history.
    */
-  private Result createUnclaimed(Transaction envelope) {
+  private Result createUnclaimed(QueuedTransaction queued) {
+    Transaction envelope = queued.getEnvelope();
     Epochs epochs = upload.epochs();
     long cut =
         epochs.isCurrent(envelope.getEpoch())
             ? epochs.getRestoredTimestamp()
             : epochs.getSharedThrough(envelope.getEpoch());
     long base = Math.min(envelope.getBase(), findLaterStart(envelope.getEpoch()));
-    Receipt receipt = upload.request().getReceiptsMap().get(envelope.getId().getNonce());
-    if (receipt != null && receipt.getTimestamp() != 0) {
+    Receipt receipt =
+        upload
+            .request()
+            .getReceiptsOrDefault(envelope.getId().getNonce(), Receipt.getDefaultInstance());
+    if (receipt.getTimestamp() != 0) {
       base = Math.min(base, receipt.getTimestamp() - 1);
     }
-    return createOwn(createClaimAbove(Math.max(cut, base)), envelope.getBase());
+
+    // Only the receipts that a node of 0.3.0 has issued list fallbacks.
+    boolean hasUnknownFallbacks =
+        (receipt.getTimestamp() != 0 || upload.request().getOmitsReceipts())
+            && receipt.getFallbackIndexesCount() == 0
+            && queued.operations().stream().anyMatch(ClaimResolver::hasFallback);
+    Claim claim =
+        createClaimAbove(Math.max(cut, base)).toBuilder()
+            .addAllFallbackIndexes(Claims.listFallbackIndexes(envelope, receipt))
+            .setHasUnknownFallbacks(hasUnknownFallbacks)
+            .build();
+    return createOwn(limitClaim(claim, queued), envelope.getBase());
+  }
+
+  private static boolean hasFallback(DecodedOperation operation) {
+    return operation instanceof DecodedOperation.FieldAccess access
+        && !access.otherwise().isEmpty();
   }
 
   /**
@@ -103,6 +124,7 @@ record ClaimResolver(UploadContext upload, Chain chain, ResolutionTracker resolu
     int operationCount = queued.transaction().operations().size();
     return Claim.newBuilder()
         .setTimestamp(presented.getTimestamp())
+        .setHasUnknownFallbacks(presented.getHasUnknownFallbacks())
         .addAllFallbackIndexes(
             presented.getFallbackIndexesList().stream().limit(operationCount).toList())
         .build();
@@ -159,6 +181,7 @@ record ClaimResolver(UploadContext upload, Chain chain, ResolutionTracker resolu
         cut != Epochs.UNLIMITED && (claim.getTimestamp() == 0 || claim.getTimestamp() > cut)
             ? createClaimAbove(cut).toBuilder()
             : claim.toBuilder().clearFallbackIndexes();
+    inherited.setHasUnknownFallbacks(claim.getHasUnknownFallbacks());
     // Only its device has the operations of a placeholder.
     Failure amendment =
         Placeholders.isPlaceholder(envelope)

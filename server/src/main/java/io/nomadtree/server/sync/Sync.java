@@ -278,6 +278,7 @@ final class Sync {
             .addAllFailedNonces(request.getFailedNoncesList())
             .putAllClaims(request.getClaimsMap())
             .putAllReceipts(request.getReceiptsMap())
+            .setOmitsReceipts(request.getProtocolVersion() == 1)
             // The verdict of a superseded retry must not precede the resolution.
             .addAllUnresolvedNonces(request.getUnresolvedNoncesList())
             .setMinimumWatermark(start.minimumWatermark())

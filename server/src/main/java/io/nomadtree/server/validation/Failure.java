@@ -63,6 +63,13 @@ public final class Failure extends RuntimeException {
         "the history of node " + node + " since the restore is pruned, and can hold later work");
   }
 
+  static Failure createUnknownFallbackConflict() {
+    return createInvalid(
+        GuardFailure.SUCCESSOR_CONFLICT,
+        ErrorCode.BASE_LOST,
+        "the operation can have run its otherwise before a restore, which an SDK before 0.4.0 does not report");
+  }
+
   public static Failure createAmendmentRefusal() {
     return createInvalid(
         ErrorCode.AMENDMENT_REFUSED,

@@ -53,6 +53,9 @@ record FieldGuards(
         successors.checkForwardedAddition(resolver.getFormerTargets(), cell.name());
       }
     }
+    if (failure == null && !field.otherwise().isEmpty()) {
+      successors.checkUnknownFallback();
+    }
     if (field.isOverwrite()) {
       Fact fact = Fact.ofField(cell.node(), cell.name());
       author.requireOverwritable(

@@ -36,6 +36,19 @@ record SuccessorGuard(
     }
   }
 
+  /** Checks an operation that passes its bounds now, and can have run its fallback at first. */
+  void checkUnknownFallback() {
+    RecoveredWork work = chain.getRecoveredWork();
+    if (work == null || !work.claim().getHasUnknownFallbacks()) {
+      return;
+    }
+    boolean isInherited = work.stamp().getSequence() != chain.getCurrent().timestamp;
+    boolean hasConsent = isInherited && !chain.getCurrentOperation().isReplayed();
+    if (!hasConsent) {
+      throw Failure.createUnknownFallbackConflict();
+    }
+  }
+
   /** Checks an addition against {@code field} of the nodes that it was forwarded from. */
   void checkForwardedAddition(List<NodeId> formerTargets, String field) {
     if (canHaveSuccessors()) {

@@ -44,7 +44,7 @@ class EpochOrderScriptTest extends ScriptedTestBase {
   /** The rep only uploads in the second epoch, so it lists no origin of that. */
   @Test
   void resendWithAReceiptWaitsForWorkThatHadSeenItsSecondCommit() {
-    rep.sendReceipts();
+    rep.sendReceipts(/* listsFallbacks= */ false);
     share(tx -> tx.set(west, "owner", "office"));
     TransactionId sale = commit(rep, tx -> tx.add(acme, "stock", -5));
     restoreAndSyncInOrder(backup, office);

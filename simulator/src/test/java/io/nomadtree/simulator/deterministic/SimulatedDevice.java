@@ -97,11 +97,14 @@ final class SimulatedDevice {
 
   /** Sends all later requests without claims, as the SDKs before 0.3.0 do. */
   void omitClaims() {
-    convertRequest = request -> request.toBuilder().clearClaims().build();
+    convertRequest = request -> request.toBuilder().setProtocolVersion(1).clearClaims().build();
   }
 
-  /** Sends all later requests with receipts in place of claims, as SDK 0.3.0 does. */
-  void sendReceipts() {
+  /**
+   * Sends all later requests with receipts in place of claims, as SDK 0.3.0 does. It {@code
+   * listsFallbacks} only for the verdicts of a node of 0.3.0.
+   */
+  void sendReceipts(boolean listsFallbacks) {
     convertRequest =
         request -> {
           SyncRequest.Builder converted = request.toBuilder().clearClaims();
@@ -110,7 +113,12 @@ final class SimulatedDevice {
               .forEach(
                   (nonce, claim) ->
                       converted.putReceipts(
-                          nonce, Receipt.newBuilder().setTimestamp(claim.getTimestamp()).build()));
+                          nonce,
+                          Receipt.newBuilder()
+                              .setTimestamp(claim.getTimestamp())
+                              .addAllFallbackIndexes(
+                                  listsFallbacks ? claim.getFallbackIndexesList() : List.of())
+                              .build()));
           return converted.build();
         };
   }
