@@ -100,7 +100,9 @@ final class DeviceLoader {
                 .setContent(content.toByteString())
                 .build());
     entry.addSend(new TransactionEntry.Sender(device, recentGrants.getLast()), Long.MIN_VALUE);
-    entry.addUpload(new TransactionEntry.Upload(content.getEpoch(), false, null, null, List.of()));
+    entry.addUpload(
+        new TransactionEntry.Upload(
+            content.getEpoch(), false, null, null, /* protocolVersion= */ 0, List.of()));
     entry.setVerdict(removal.getVerdict(), Long.MAX_VALUE - 1);
   }
 
@@ -121,6 +123,7 @@ final class DeviceLoader {
                 upload.getFailedNoncesList().contains(nonce),
                 upload.getClaimsMap().get(nonce),
                 upload.getReceiptsMap().get(nonce),
+                upload.getProtocolVersion(),
                 upload.getEpochOriginsList());
         entry.addUpload(presented);
         checkResend(entry, presented);

@@ -86,6 +86,7 @@ public final class DeviceRecorder {
             .addAllFailedNonces(request.getFailedNoncesList())
             .putAllClaims(request.getClaimsMap())
             .putAllReceipts(request.getReceiptsMap())
+            .setProtocolVersion(request.getProtocolVersion())
             .addAllEpochOrigins(request.getEpochOriginsList());
     for (Transaction transaction : request.getTransactionsList()) {
       upload.addTransactions(

@@ -165,13 +165,24 @@ final class ExpectedVerdict {
     boolean isListed = entry.getVerdict().getConflictingIndexesList().contains(chain.getIndex());
     boolean hasConflict =
         successors.isEmpty()
-            ? isListed && !entry.getVerdict().hasConflict() && canPinHaveEnded()
+            ? canHaveLostFallback(evaluation)
+                || (isListed && !entry.getVerdict().hasConflict() && canPinHaveEnded())
             : isListed || evaluation.getFailure() == null;
     if (hasConflict) {
       firstSuccessors = conflictingIndexes.isEmpty() ? successors : firstSuccessors;
       conflictingIndexes.add(chain.getIndex());
     }
     return hasConflict;
+  }
+
+  /** Returns whether the next operation passes its bounds, has unknown fallbacks and no consent. */
+  private boolean canHaveLostFallback(Evaluation evaluation) {
+    Recovery recovery = Objects.requireNonNull(chain.getRecovery());
+    return recovery.claim().getHasUnknownFallbacks()
+        && (!recovery.isInherited() || chain.isReplayed())
+        && RecoveryClassifier.hasOtherwise(chain.getOperation())
+        && evaluation.getFailure() == null
+        && !Objects.requireNonNull(evaluation.getOutcome()).runsFallback();
   }
 
   private void addMissingGrant(Certainty isAllowed) {

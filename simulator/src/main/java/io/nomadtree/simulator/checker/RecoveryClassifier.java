@@ -3,6 +3,8 @@ package io.nomadtree.simulator.checker;
 import io.nomadtree.protocol.Claim;
 import io.nomadtree.protocol.EpochOrigin;
 import io.nomadtree.protocol.Omission;
+import io.nomadtree.protocol.Operation;
+import io.nomadtree.protocol.Receipt;
 import io.nomadtree.protocol.Stamp;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.TransactionId;
@@ -110,9 +112,27 @@ final class RecoveryClassifier {
         lowest = Math.min(lowest, upload.receipt().getTimestamp() - 1);
       }
       long timestamp = Math.max(knownCut, lowest) + 1;
-      return createOwn(Claim.newBuilder().setTimestamp(timestamp).build(), transaction.getBase());
+      return createOwn(
+          deriveFallbacks(upload).setTimestamp(timestamp).build(), transaction.getBase());
     }
     return hasLostView ? createOwn(Claim.getDefaultInstance(), transaction.getBase()) : null;
+  }
+
+  /** Returns what an upload without a claim shows of the fallbacks of the first commit. */
+  private Claim.Builder deriveFallbacks(TransactionEntry.Upload upload) {
+    Receipt receipt = Objects.requireNonNullElse(upload.receipt(), Receipt.getDefaultInstance());
+    Claim.Builder claim = Claim.newBuilder();
+    for (int index : receipt.getFallbackIndexesList()) {
+      claim.addFallbackIndexes(transaction.hasFirstAttempt() ? index + 1 : index);
+    }
+    return claim.setHasUnknownFallbacks(
+        claim.getFallbackIndexesCount() == 0
+            && (receipt.getTimestamp() != 0 || upload.protocolVersion() == 1)
+            && transaction.getOperationsList().stream().anyMatch(RecoveryClassifier::hasOtherwise));
+  }
+
+  static boolean hasOtherwise(Operation operation) {
+    return operation.getAdd().getOtherwiseCount() + operation.getExpect().getOtherwiseCount() > 0;
   }
 
   /** Returns the lowest start of an ended epoch that the upload lists after the transaction's. */

@@ -34,6 +34,7 @@ final class TransactionEntry {
       boolean isListedAsFailed,
       @Nullable Claim claim,
       @Nullable Receipt receipt,
+      int protocolVersion,
       List<EpochOrigin> origins) {}
 
   private final TransactionId id;
@@ -125,7 +126,13 @@ final class TransactionEntry {
   void markAsServerRetry(Verdict storedVerdict) {
     isServerRetry = true;
     addUpload(
-        new Upload(storedVerdict.getEpoch(), false, Claim.getDefaultInstance(), null, List.of()));
+        new Upload(
+            storedVerdict.getEpoch(),
+            false,
+            Claim.getDefaultInstance(),
+            null,
+            /* protocolVersion= */ 0,
+            List.of()));
     sendTimeNanos = Long.MIN_VALUE;
     setVerdict(storedVerdict, Long.MAX_VALUE - 1);
   }
