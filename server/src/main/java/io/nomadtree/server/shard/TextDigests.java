@@ -17,6 +17,11 @@ public final class TextDigests {
   /** A serialized version or value up to this size is never abbreviated. */
   static final int MAX_PLAIN_BYTES = 160;
 
+  /** The tag and the length that precede a text in a serialized value. */
+  private static final int MAX_HEADER_BYTES = 6;
+
+  private static final int MAX_BYTES_PER_CODE_UNIT = 3;
+
   private static final String PREFIX = "#";
   private static final char SEPARATOR = ':';
 
@@ -47,6 +52,18 @@ public final class TextDigests {
     return isDigest(value)
         ? Integer.parseInt(encoded.substring(encoded.indexOf(SEPARATOR) + 1))
         : 0;
+  }
+
+  /** Returns at least the UTF-16 length of the text that {@code value} has or replaces. */
+  public static int getMaxTextLength(Value value) {
+    return isDigest(value) ? getReplacedBytes(value) : value.getText().length();
+  }
+
+  /** Returns at most the UTF-16 length of the text that {@code value} has or replaces. */
+  public static int getMinTextLength(Value value) {
+    return isDigest(value)
+        ? Math.max(0, getReplacedBytes(value) - MAX_HEADER_BYTES) / MAX_BYTES_PER_CODE_UNIT
+        : value.getText().length();
   }
 
   /** Returns a serialized {@link Value}, or its digest. */

@@ -7,6 +7,7 @@ import io.nomadtree.core.view.MergePlan;
 import io.nomadtree.protocol.Coverage;
 import io.nomadtree.protocol.GuardFailure;
 import io.nomadtree.protocol.OperationKind;
+import io.nomadtree.protocol.Value;
 import io.nomadtree.protocol.Verdict;
 import io.nomadtree.server.shard.TextDigests;
 import io.nomadtree.server.tree.Header;
@@ -77,7 +78,7 @@ record DiscardGuard(
 
   private boolean hasHash(NodeId root, ByteString hash) {
     try {
-      return !hash.isEmpty() && hash.equals(computeHash(readFacts(tree.getSubtree(root, 0))));
+      return !hash.isEmpty() && matchesHash(readFacts(tree.getSubtree(root, 0)), hash);
     } catch (Failure _) {
       // The subtree is larger than any that a commit can compare.
       return false;
@@ -85,20 +86,23 @@ record DiscardGuard(
   }
 
   /**
-   * A digest has the size of its text in bytes, which is at least its length. So this hash is
-   * abbreviated whenever that of an SDK is.
+   * An SDK chooses the form of the hash by the texts' length in UTF-16 code units. A digest has
+   * only the size in bytes, which can leave both forms possible.
    */
-  private ByteString computeHash(DiscardedFacts discarded) {
-    long textSize =
-        discarded.sumValues(
-            value -> (long) TextDigests.getReplacedBytes(value) + value.getText().length());
-    return textSize <= DiscardedFacts.MAX_INLINE_TEXT_LENGTH
-        ? loadTexts(discarded).computeHash()
-        : discarded.computeAbbreviatedHash(
-            value ->
-                TextDigests.isDigest(value)
-                    ? TextDigests.getHash(value)
-                    : DiscardedFacts.hashText(value));
+  private boolean matchesHash(DiscardedFacts discarded, ByteString hash) {
+    if (discarded.sumValues(TextDigests::getMaxTextLength) > DiscardedFacts.MAX_INLINE_TEXT_LENGTH
+        && hash.equals(discarded.computeAbbreviatedHash(DiscardGuard::hashTextOrDigest))) {
+      return true;
+    }
+    return discarded.sumValues(TextDigests::getMinTextLength)
+            <= DiscardedFacts.MAX_INLINE_TEXT_LENGTH
+        && hash.equals(loadTexts(discarded).computeHash());
+  }
+
+  private static @Nullable ByteString hashTextOrDigest(Value value) {
+    return TextDigests.isDigest(value)
+        ? TextDigests.getHash(value)
+        : DiscardedFacts.hashText(value);
   }
 
   private DiscardedFacts loadTexts(DiscardedFacts discarded) {
@@ -135,7 +139,7 @@ record DiscardGuard(
   }
 
   void checkPlan(MergePlan plan, DiscardedFacts discarded, Observed observed) {
-    if (!observed.hash().equals(computeHash(discarded))) {
+    if (!matchesHash(discarded, observed.hash())) {
 
       requireListedNamesakes(plan, discarded, observed);
       requireShown(plan.pairs().getFirst().source(), discarded, observed);
