@@ -237,12 +237,13 @@ final class EffectWriter {
     field.addField(fieldNumber, value);
   }
 
-  void addReferences(NodeId target, List<NodeId> sources, Writer writer) {
+  void addReferences(NodeId target, List<NodeId> sources, Writer writer, boolean isNameLookup) {
     ReferenceWrite write =
         ReferenceWrite.newBuilder()
             .setTarget(target.toBytes())
             .addAllSources(sources.stream().map(NodeId::toBytes).toList())
             .setWriter(writer.toStored())
+            .setIsNameLookup(isNameLookup)
             .build();
     getPartition(target, writer).part.addField(PartitionWrite.REFERENCES_FIELD_NUMBER, write);
   }

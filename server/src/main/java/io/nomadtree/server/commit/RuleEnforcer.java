@@ -154,6 +154,11 @@ final class RuleEnforcer implements TreeEffects {
     overlay.addReferences(target, sources, writer);
   }
 
+  @Override
+  public void addNameLookup(NodeId node, Writer writer) {
+    overlay.addNameLookup(node, writer);
+  }
+
   private boolean isRenamed(Cell cell) {
     return !checker.getCurrentFieldName(cell.node(), cell.name()).equals(cell.name());
   }

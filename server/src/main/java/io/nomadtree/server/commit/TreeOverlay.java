@@ -21,7 +21,9 @@ import io.nomadtree.server.validation.TreeEffects;
 import io.nomadtree.server.validation.TreeFacts.Reference;
 import io.nomadtree.server.validation.TreeFacts.Slot;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /**
  * Applies the effects of a chunk's transactions to a {@link WorkingTree}, takes their locks, and
@@ -37,6 +39,7 @@ final class TreeOverlay implements TreeEffects {
   private final OverlayIndex overlay;
   private final List<Runnable> undoLog = new ArrayList<>();
   private final EffectWriter effects = new EffectWriter();
+  private final Set<Reference> nameLookups = new HashSet<>(0);
   private int structureVersion;
   private long nonce;
   private boolean hasWrittenHeader;
@@ -52,6 +55,7 @@ final class TreeOverlay implements TreeEffects {
     tree.extendOverlay(transaction.timestamp());
     nonce = transaction.nonce();
     undoLog.clear();
+    nameLookups.clear();
     hasWrittenHeader = false;
     effects.begin(transaction);
   }
@@ -222,11 +226,25 @@ final class TreeOverlay implements TreeEffects {
 
   @Override
   public void addReferences(NodeId target, List<NodeId> sources, Writer writer) {
-    for (NodeId source : sources) {
-      overlay.addReference(new Reference(target, source, writer));
-      undoLog.add(() -> overlay.removeLastReference(target));
+    sources.forEach(source -> addToOverlay(new Reference(target, source, writer)));
+    // The index has one entry for a target and an operation, which is the last that was written.
+    boolean isNameLookup =
+        !nameLookups.isEmpty() && nameLookups.contains(Reference.ofNameLookup(target, writer));
+    effects.addReferences(target, sources, writer, isNameLookup);
+  }
+
+  @Override
+  public void addNameLookup(NodeId node, Writer writer) {
+    Reference lookup = Reference.ofNameLookup(node, writer);
+    if (nameLookups.add(lookup)) {
+      addToOverlay(lookup);
+      effects.addReferences(node, List.of(), writer, /* isNameLookup= */ true);
     }
-    effects.addReferences(target, sources, writer);
+  }
+
+  private void addToOverlay(Reference reference) {
+    overlay.addReference(reference);
+    undoLog.add(() -> overlay.removeLastReference(reference.target()));
   }
 
   private <V> void append(List<V> list, V value) {

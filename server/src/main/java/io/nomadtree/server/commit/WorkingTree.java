@@ -437,6 +437,10 @@ final class WorkingTree implements TreeFacts {
   static List<Reference> toReferences(List<ReferenceWrite> writes) {
     List<Reference> references = new ArrayList<>();
     for (ReferenceWrite write : writes) {
+      if (write.getIsNameLookup()) {
+        references.add(
+            Reference.ofNameLookup(NodeId.of(write.getTarget()), Writer.of(write.getWriter())));
+      }
       for (ByteString source : write.getSourcesList()) {
         references.add(
             new Reference(

@@ -35,7 +35,7 @@ public final class Guards {
     AuthorHistory author = new AuthorHistory(tree, history, chain);
     SuccessorGuard successors =
         new SuccessorGuard(tree, history, chain, new StampedFieldWriters(tree, chain, runs));
-    resolver = new NodeResolver(tree, chain, access, successors);
+    resolver = new NodeResolver(tree, effects, chain, access, successors);
     fields = new FieldGuards(tree, effects, chain, author, resolver, access, successors);
     positions = new PositionGuards(tree, effects, chain, author, resolver, access, successors);
     endings =
@@ -70,7 +70,7 @@ public final class Guards {
    */
   public void evaluateOperation(DecodedOperation operation, Writer writer) {
     chain.setOperationIndex(writer.operationIndex());
-    resolver.beginOperation();
+    resolver.beginOperation(writer);
     redirects.checkOperation();
 
     switch (operation) {

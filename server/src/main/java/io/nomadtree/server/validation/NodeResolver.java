@@ -7,6 +7,7 @@ import io.nomadtree.core.Values;
 import io.nomadtree.protocol.OperationKind;
 import io.nomadtree.protocol.Value;
 import io.nomadtree.server.auth.Grants;
+import io.nomadtree.server.tree.Cell;
 import io.nomadtree.server.tree.Header;
 import io.nomadtree.server.tree.NodeHistory;
 import io.nomadtree.server.tree.Writer;
@@ -15,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -35,9 +37,13 @@ final class NodeResolver {
 
     /** The passed nodes that stood for the named node, and not for its ancestor. */
     final List<NodeId> formerTargets = new ArrayList<>();
+
+    /** The names that were looked up below a survivor, each with its holder. */
+    final Map<Cell, NodeId> holdersBySlot = new LinkedHashMap<>();
   }
 
   private final TreeFacts tree;
+  private final TreeEffects effects;
   private final Chain chain;
   private final AccessCheck access;
   private final SuccessorGuard successors;
@@ -48,14 +54,23 @@ final class NodeResolver {
   /** The {@link MergePath#formerTargets} of the current operation. */
   private final List<NodeId> formerTargets = new ArrayList<>(0);
 
-  NodeResolver(TreeFacts tree, Chain chain, AccessCheck access, SuccessorGuard successors) {
+  private Writer writer = Writer.NONE;
+
+  NodeResolver(
+      TreeFacts tree,
+      TreeEffects effects,
+      Chain chain,
+      AccessCheck access,
+      SuccessorGuard successors) {
+    this.effects = effects;
     this.successors = successors;
     this.tree = tree;
     this.chain = chain;
     this.access = access;
   }
 
-  void beginOperation() {
+  void beginOperation(Writer operation) {
+    writer = operation;
     pathsByNode.clear();
     formerTargets.clear();
   }
@@ -166,8 +181,19 @@ final class NodeResolver {
         || hasArrivedSinceBase(target, path)) {
       access.check(target, childName, right);
     }
+    if (writer.stamp() != null) {
+      merges.holdersBySlot.forEach(this::protectNameLookup);
+    }
     chain.addRedirect(node, target);
     return target;
+  }
+
+  /** A change of the name's holder that returns in the other order would change the target. */
+  private void protectNameLookup(Cell slot, NodeId holder) {
+    successors.checkNameLookup(slot);
+    if (findTombstone(holder) == null) {
+      effects.addNameLookup(holder, writer);
+    }
   }
 
   /**
@@ -281,7 +307,11 @@ final class NodeResolver {
         return current;
       }
       if (end == null) {
-        current = findHolder(current, names.removeFirst());
+        Cell slot = new Cell(current, names.removeFirst());
+        current = findHolder(slot.node(), slot.name());
+        if (current != null) {
+          path.holdersBySlot.put(slot, current);
+        }
         continue;
       }
       path.passedNodes.add(current);

@@ -62,7 +62,14 @@ record SuccessorGuard(
   void checkForwardedEnsure(List<NodeId> formerParents, NodeId survivor, String name) {
     if (canHaveSuccessors()) {
       MissingFact.forEach(formerParents, parent -> checkNotEnded(NodeId.ofEnsured(parent, name)));
-      checkNamesakes(survivor);
+      checkNamesakes(survivor, _ -> true);
+    }
+  }
+
+  /** Checks the lookup of a name below a survivor, by which a merge forwards an operation. */
+  void checkNameLookup(Cell slot) {
+    if (canHaveSuccessors()) {
+      checkNamesakes(slot.node(), slot.name()::equals);
     }
   }
 
@@ -123,7 +130,7 @@ record SuccessorGuard(
           checkEnding(pair.source(), fields);
           checkNotEnded(pair.destination());
           if (!pair.isCopy()) {
-            checkNamesakes(pair.destination());
+            checkNamesakes(pair.destination(), _ -> true);
           } else if (!tree.getHistory(pair.destination()).isEmpty()) {
             checkFields(pair.destination(), fields);
           }
@@ -132,9 +139,11 @@ record SuccessorGuard(
   }
 
   /** The names of the survivor's children decide what a merge combines and an ensure adopts. */
-  private void checkNamesakes(NodeId survivor) {
+  private void checkNamesakes(NodeId survivor, Predicate<String> isUsedName) {
     MissingFact.forEach(
-        listChangedChildren(survivor).stream().filter(child -> wasChild(child, survivor)).toList(),
+        listChangedChildren(survivor).stream()
+            .filter(child -> wasChild(child, survivor, isUsedName))
+            .toList(),
         child -> {
           for (Fact fact : Fact.listPosition(child)) {
             checkVersions(fact, version -> !isCreation(child, version.writer()));
@@ -142,13 +151,17 @@ record SuccessorGuard(
         });
   }
 
-  /** Returns whether {@code node} has had {@code parent} at or after {@link #getSince}. */
-  private boolean wasChild(NodeId node, NodeId parent) {
+  /**
+   * Returns whether {@code node} has had {@code parent} and such a name at or after {@link
+   * #getSince}.
+   */
+  private boolean wasChild(NodeId node, NodeId parent, Predicate<String> isUsedName) {
     NodeHistory history = tree.getHistory(node);
     Header first = history.getAt(getSince());
     return history.headers().stream()
         .filter(header -> header.equals(first) || header.writer().timestamp() > getSince())
-        .anyMatch(header -> !header.isTombstone() && header.parent().equals(parent));
+        .filter(header -> !header.isTombstone() && header.parent().equals(parent))
+        .anyMatch(header -> isUsedName.test(header.name()));
   }
 
   private boolean isCreation(NodeId node, Writer writer) {
@@ -182,7 +195,7 @@ record SuccessorGuard(
 
   private void checkEnsures(List<TreeFacts.Reference> references) {
     for (TreeFacts.Reference reference : references) {
-      if (reference.isPresenceMark()) {
+      if (reference.isPresenceMark() || reference.isNameLookup()) {
         checkWriter(reference.writer(), reference.target());
       }
     }

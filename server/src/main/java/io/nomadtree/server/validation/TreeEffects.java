@@ -36,6 +36,12 @@ public interface TreeEffects {
   void addReferences(NodeId target, List<NodeId> sources, Writer writer);
 
   /**
+   * Records that the forwarding of an operation has found the live {@code node} by its name. Call
+   * it before the operation's other effects.
+   */
+  void addNameLookup(NodeId node, Writer writer);
+
+  /**
    * Records that a merge or ensure relied on the live {@code node} without changing it. The record
    * is that of a reference from the node to itself. No device sees it, and the guard of references
    * passes it because no field has it. The operation must write no other reference to the node.

@@ -45,11 +45,25 @@ public interface TreeFacts extends Ancestry {
    */
   record Children(Collection<NodeId> live, Collection<NodeId> changed) {}
 
-  /** An operation wrote a live reference into {@code source}, which may no longer hold it. */
-  record Reference(NodeId target, NodeId source, Writer writer) {
+  /**
+   * An operation wrote a live reference into {@code source}, which may no longer hold it.
+   *
+   * @param isNameLookup whether it is from {@link TreeEffects#addNameLookup}
+   */
+  record Reference(NodeId target, NodeId source, Writer writer, boolean isNameLookup) {
+    public Reference(NodeId target, NodeId source, Writer writer) {
+      this(target, source, writer, /* isNameLookup= */ false);
+    }
+
+    /** Its source is its target, so that the guard of references passes it. */
+    public static Reference ofNameLookup(NodeId node, Writer writer) {
+      return new Reference(node, node, writer, /* isNameLookup= */ true);
+    }
+
     /** Returns whether it is from {@link TreeEffects#addPresenceMark}. */
     boolean isPresenceMark() {
-      return source.equals(target)
+      return !isNameLookup
+          && source.equals(target)
           && (writer.kind() == OperationKind.MERGE || writer.kind() == OperationKind.ENSURE);
     }
   }

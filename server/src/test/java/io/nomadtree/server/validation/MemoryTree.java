@@ -196,4 +196,9 @@ final class MemoryTree implements TreeFacts, TreeEffects {
   public void addReferences(NodeId target, List<NodeId> sources, Writer writer) {
     sources.forEach(source -> references.add(new Reference(target, source, writer)));
   }
+
+  @Override
+  public void addNameLookup(NodeId node, Writer writer) {
+    references.add(Reference.ofNameLookup(node, writer));
+  }
 }
