@@ -15,6 +15,10 @@ final class Effects {
   static void applyOperation(ModelTree tree, TransactionEntry entry, int index, Outcome outcome) {
     Operation operation = outcome.operation();
     Write write = outcome.createWrite(entry, index);
+    outcome.lookups().stream()
+        .map(Forwarding.Lookup::holder)
+        .filter(ModelNode::isLive)
+        .forEach(holder -> tree.addImplicitEnsure(holder.getId(), write));
     if (outcome.runsFallback()) {
       for (SetField set : FieldOperation.listOtherwise(operation)) {
         Write fallback = new Write(entry, index, OperationKind.SET, set.getNode(), false);

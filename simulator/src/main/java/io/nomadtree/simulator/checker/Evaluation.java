@@ -71,6 +71,7 @@ final class Evaluation {
   private final List<Write> merges = new ArrayList<>(0);
   private final Map<ByteString, Set<ModelNode>> passedNodesByNamedId = new LinkedHashMap<>(0);
   private final List<ModelNode> counterparts = new ArrayList<>(0);
+  private final List<Forwarding.Lookup> lookups = new ArrayList<>(0);
   private @Nullable FailedGuard failure;
   private @Nullable Outcome outcome;
   private @Nullable ByteString nodeId;
@@ -144,6 +145,11 @@ final class Evaluation {
     return counterparts;
   }
 
+  /** Returns the names that forwarding has resolved, also if the operation cannot be applied. */
+  List<Forwarding.Lookup> getLookups() {
+    return lookups;
+  }
+
   /** Returns the redirects so far, also if the operation cannot be applied. */
   List<Redirect> getRedirects() {
     return redirects;
@@ -159,7 +165,7 @@ final class Evaluation {
         nodeId != null
             ? nodeId
             : ModelOperations.getNodeId(chain.getTransaction().getId(), chain.getIndex(), used);
-    return new Outcome(used, id, runsFallback, isParentForwarded, redirects, merges);
+    return new Outcome(used, id, runsFallback, isParentForwarded, redirects, merges, lookups);
   }
 
   /** Returns the operation with the IDs and values that are used. */
@@ -466,6 +472,7 @@ final class Evaluation {
       requirements.add(new Requirement(target, childName, permission, alternative));
     }
     merges.add(ending.write());
+    lookups.addAll(forwarding.lookups());
     addRedirect(node.getId(), target.getId());
     return target;
   }

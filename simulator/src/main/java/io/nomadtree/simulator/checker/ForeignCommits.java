@@ -113,6 +113,7 @@ final class ForeignCommits {
         /* runsFallback= */ true,
         /* isParentForwarded= */ false,
         List.of(),
+        List.of(),
         List.of());
   }
 

@@ -18,27 +18,37 @@ import org.jspecify.annotations.Nullable;
  * @param blocker without a target, the node whose ending fails the operation
  * @param passedNodes the ended nodes on the path
  * @param counterparts those of them that stand for the start node, and not for an ancestor
+ * @param lookups the names that it has resolved, with their holders
  */
 record Forwarding(
     @Nullable ModelNode target,
     ModelNode blocker,
     Set<ModelNode> passedNodes,
-    Set<ModelNode> counterparts) {
+    Set<ModelNode> counterparts,
+    List<Lookup> lookups) {
+  record Lookup(ModelNode parent, String name, ModelNode holder) {}
+
   /** Merges of reopened nodes can form a cycle, on which the path can grow without end. */
   private static final int MAX_STEP_COUNT = 10_000;
 
   static Forwarding follow(ModelNode start) {
     Set<ModelNode> passedNodes = new LinkedHashSet<>();
     Set<ModelNode> counterparts = new LinkedHashSet<>();
+    List<Lookup> lookups = new ArrayList<>(0);
     Deque<String> names = new ArrayDeque<>();
     ModelNode node = start;
     for (int step = 0; node != null && step < MAX_STEP_COUNT; step++) {
       Position.Ending ending = node.getPosition().ending();
       if (ending == null && names.isEmpty()) {
-        return new Forwarding(node, start, passedNodes, counterparts);
+        return new Forwarding(node, start, passedNodes, counterparts, lookups);
       }
       if (ending == null) {
-        node = findHolder(node, names.removeFirst());
+        ModelNode parent = node;
+        String name = names.removeFirst();
+        node = findHolder(parent, name);
+        if (node != null) {
+          lookups.add(new Lookup(parent, name, node));
+        }
         continue;
       }
       passedNodes.add(node);
@@ -46,7 +56,7 @@ record Forwarding(
         counterparts.add(node);
       }
       if (ending.into() == null) {
-        return new Forwarding(null, node, passedNodes, counterparts);
+        return new Forwarding(null, node, passedNodes, counterparts, lookups);
       }
       boolean isNamed = true;
       for (; !node.equals(ending.top()); node = Objects.requireNonNull(node.getParent())) {
@@ -55,7 +65,7 @@ record Forwarding(
       }
       node = isNamed ? ending.into() : null;
     }
-    return new Forwarding(null, start, passedNodes, counterparts);
+    return new Forwarding(null, start, passedNodes, counterparts, lookups);
   }
 
   /**

@@ -47,7 +47,7 @@ final class ModelTree {
   private final Map<TransactionId, List<Write>> resolves = new HashMap<>();
   private final Set<Write> undoneDismissals = new HashSet<>();
 
-  /** By node, the merges into it and the forwarded ensures that took it. */
+  /** By node, the merges into it, and the forwarded operations that took or found it by name. */
   private final Map<ByteString, List<Write>> implicitEnsures = new HashMap<>();
 
   private final ModelNode root;

@@ -20,13 +20,14 @@ record Outcome(
     boolean runsFallback,
     boolean isParentForwarded,
     List<Redirect> redirects,
-    List<Write> merges) {
+    List<Write> merges,
+    List<Forwarding.Lookup> lookups) {
 
   /** Returns the outcome that the text of the operation states. */
   static Outcome createPlain(Transaction transaction, int index) {
     Operation operation = transaction.getOperations(index);
     ByteString nodeId = ModelOperations.getNodeId(transaction.getId(), index, operation);
-    return new Outcome(operation, nodeId, false, false, List.of(), List.of());
+    return new Outcome(operation, nodeId, false, false, List.of(), List.of(), List.of());
   }
 
   boolean isForwarded() {

@@ -8,6 +8,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -35,6 +36,10 @@ final class SuccessorSearch {
       evaluation.getPassedNodes(id).forEach(node -> search.checkUse(node.getId()));
     }
     evaluation.getRedirects().stream().map(Redirect::getTo).forEach(search::checkUse);
+    for (Forwarding.Lookup lookup : evaluation.getLookups()) {
+      search.checkChildren(
+          lookup.parent(), position -> position.holdsName(lookup.parent(), lookup.name()));
+    }
     Outcome outcome =
         Objects.requireNonNullElseGet(
             evaluation.getOutcome(),
@@ -101,15 +106,20 @@ final class SuccessorSearch {
 
   /** The names below a survivor decide what a merge combines and an ensure adopts. */
   private void checkChildrenOfSurvivor(ModelNode survivor) {
-    for (ModelNode child : survivor.getAllChildren()) {
+    checkChildren(survivor, position -> position.isLiveChildOf(survivor));
+  }
+
+  /** Checks the children that have had a position which {@code isUsed} since the cut. */
+  private void checkChildren(ModelNode parent, Predicate<Position> isUsed) {
+    for (ModelNode child : parent.getAllChildren()) {
       Position atCut = child.findPositionAt(recovery.cut());
       List<PositionVersion> versions =
           child
               .streamVersions()
               .takeWhile(version -> version.write().getTimestamp() > recovery.cut())
               .toList();
-      if ((atCut != null && atCut.isLiveChildOf(survivor))
-          || versions.stream().anyMatch(version -> version.position().isLiveChildOf(survivor))) {
+      if ((atCut != null && isUsed.test(atCut))
+          || versions.stream().anyMatch(version -> isUsed.test(version.position()))) {
         addSuccessors(
             versions.stream()
                 .filter(version -> version.kind() != PositionVersion.Kind.CREATE)
