@@ -25,7 +25,8 @@ export interface NodePage {
 }
 
 export interface RevertResult {
-  outcome: "reverted" | "alreadyReverted" | "unchanged" | "failed";
+  outcome: "reverted" | "alreadyReverted" | "unchanged" | "planChanged" | "failed";
+  plan: string;
   revert: string | null;
   message: string | null;
   operationCount: number;

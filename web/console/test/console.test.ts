@@ -966,6 +966,28 @@ test("reverts a transaction after a dry run that lists what it spares", async ()
   expect(await runListing("tree", "/undo")).toMatchObject([{ fields: { a: 1, b: 3 } }]);
 });
 
+test("lists all of a revert, and asks again if its plan has changed", async () => {
+  const formatSet = (field: string, value: number) =>
+    `{"op":"set","node":"/replan","field":"${field}","value":${value}}`;
+  const fields = Array.from({ length: 33 }, (_, index) => `f${index}`);
+  await commitInOffice(`{"op":"insert","parent":"/","name":"replan","fields":{"f0":1,"f1":1}}`);
+  await commitInOffice(fields.map((field) => formatSet(field, 2)).join());
+  const [mistake] = await runListing("history", "/replan");
+  await commitInOffice(formatSet("f0", 3));
+  await loadAddress(`transactions?id=${String(mistake?.transaction)}`);
+  const section = page.getByLabel("Revert");
+
+  await page.getByRole("button", { name: "Revert…" }).click();
+  await expectText(section, "f32");
+  await commitInOffice([formatSet("f0", 2), formatSet("f1", 2)].join());
+  await page.getByRole("button", { name: "Confirm" }).click();
+  await expectText(section, "New dry run. Operations: 31. Spared changes: 2.");
+  await page.getByRole("button", { name: "Confirm" }).click();
+
+  await expectText(section, "Reverted. Operations: 31.");
+  expect((await runListing("tree", "/replan"))[0]?.fields).toEqual({ f0: 2, f1: 2 });
+});
+
 test("erases a field, and reports what is pending", async () => {
   await commitInOffice(
     `{"op":"insert","parent":"/","name":"erasure","fields":{"phone":"555-0100","tier":"gold"}}`,

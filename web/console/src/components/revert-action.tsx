@@ -5,19 +5,18 @@ import type { RevertResult } from "../replies.js";
 import { ErrorBanner, NodeLink, TransactionLink } from "./controls.js";
 import { OperationText } from "./operation-text.js";
 
-const MAX_LISTED_COUNT = 20;
-
 /** Reverses a committed transaction, after a dry run that the user confirms. */
 export function RevertAction({ transaction }: { transaction: string }) {
   const [result, setResult] = useState<RevertResult>();
   const { runAction, isRunning, notice } = useAction(() => undefined);
   const sendRequest = (dryRun: boolean) =>
     runAction(async () => {
-      const body = { transaction, dryRun };
+      const body = { transaction, dryRun, plan: dryRun ? undefined : result?.plan };
       setResult((await requestJson<{ results: RevertResult[] }>("/v1/revert", body)).results[0]);
       return undefined;
     });
-  const awaitsConfirmation = result?.outcome === "reverted" && result.revert === null;
+  const awaitsConfirmation =
+    result?.outcome === "planChanged" || (result?.outcome === "reverted" && result.revert === null);
   return (
     <section aria-label="Revert">
       <ErrorBanner text={notice?.text} />
@@ -47,6 +46,7 @@ function ResultText({ result }: { result: RevertResult }) {
   const summaries = {
     reverted: `${revert === null ? "Dry run" : "Reverted"}. ${counts}`,
     alreadyReverted: "It has already been reverted.",
+    planChanged: `Nothing was reverted, because the tree has changed. New dry run. ${counts}`,
     unchanged: `Nothing is left to revert. ${counts}`,
     failed: `It cannot be reverted: ${message ?? ""}`,
   };
@@ -56,10 +56,11 @@ function ResultText({ result }: { result: RevertResult }) {
         <b>{summaries[outcome]}</b>{" "}
         {revert !== null && <TransactionLink id={revert}>Open the revert</TransactionLink>}
       </p>
-      {operations.slice(0, MAX_LISTED_COUNT).map((operation, index) => (
+      {operations.map((operation, index) => (
         <OperationText key={index} operation={operation} isCommitted={revert !== null} />
       ))}
-      {spared.slice(0, MAX_LISTED_COUNT).map(({ node, path, field, reason }, index) => (
+      <OmittedCount count={operationCount - operations.length} noun="operations" />
+      {spared.map(({ node, path, field, reason }, index) => (
         <p key={index}>
           Spares{" "}
           <NodeLink id={node}>
@@ -68,6 +69,17 @@ function ResultText({ result }: { result: RevertResult }) {
           {field}: {reason}
         </p>
       ))}
+      <OmittedCount count={sparedCount - spared.length} noun="spared changes" />
     </>
   );
+}
+
+function OmittedCount({ count, noun }: { count: number; noun: string }) {
+  return count > 0 ? (
+    <p>
+      <b>
+        Further {noun} that are not listed: {count}.
+      </b>
+    </p>
+  ) : null;
 }

@@ -6,6 +6,7 @@ import io.nomadtree.cli.ArchiveWarning;
 import io.nomadtree.server.cluster.JsonClient;
 import io.nomadtree.server.json.Json;
 import java.io.IOException;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -17,6 +18,7 @@ import picocli.CommandLine.Parameters;
     description = "Reverse a transaction, or an author's in a period, and spare later edits.")
 public final class RevertCommand extends JsonLinesCommand {
   private static final int PAGE_SIZE = 1000;
+  private static final Set<String> FAILED_OUTCOMES = Set.of("failed", "planChanged");
 
   @Parameters(arity = "0..1", paramLabel = "TRANSACTION", description = "The ID of a commit.")
   private @Nullable String transaction;
@@ -42,6 +44,12 @@ public final class RevertCommand extends JsonLinesCommand {
   @Option(names = "--dry-run", description = "Only print what would be reverted and spared.")
   private boolean isDryRun;
 
+  @Option(
+      names = "--plan",
+      paramLabel = "HASH",
+      description = "With TRANSACTION: commit only the operations of the dry run with this plan.")
+  private @Nullable String plan;
+
   @Override
   void printPages(JsonClient client) throws IOException, InterruptedException {
     ObjectNode request =
@@ -52,6 +60,7 @@ public final class RevertCommand extends JsonLinesCommand {
             .put("to", to)
             .put("label", label)
             .put("dryRun", isDryRun)
+            .put("plan", plan)
             .put("limit", PAGE_SIZE);
     long resultCount = 0;
     long failureCount = 0;
@@ -62,7 +71,7 @@ public final class RevertCommand extends JsonLinesCommand {
       ArchiveWarning.printIfUnarchived(getSpec(), page);
       for (JsonNode result : page.get("results")) {
         resultCount++;
-        failureCount += result.get("outcome").textValue().equals("failed") ? 1 : 0;
+        failureCount += FAILED_OUTCOMES.contains(result.get("outcome").textValue()) ? 1 : 0;
       }
       request.set("to", page.get("nextTo"));
     } while (page.hasNonNull("nextTo"));

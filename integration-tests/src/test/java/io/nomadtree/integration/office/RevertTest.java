@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.nomadtree.integration.commands.CommandResult;
 import io.nomadtree.integration.device.ClusterTestBase;
+import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.IntStream;
@@ -128,6 +129,136 @@ class RevertTest extends OfficeTestBase {
     assertThat(admin.get("/v1/tree?node=%s", ACME).at("/node/fields")).isEqualTo(fields);
     assertThat(admin.getId(ACME + "/orders/1")).isEqualTo(orderId);
     assertThat(listNames("~/east/bolt")).isEmpty();
+  }
+
+  @Test
+  void sparesALaterWriteOfTheSameValue() {
+    String sale = transact(west, formatAddition(-1));
+    String edit = transact(west, formatSet(ACME, "phone", 2));
+    admin.commit(formatSet(ACME, "stock", 9), formatSet(ACME, "phone", 3));
+    admin.commit(formatSet(ACME, "phone", 2));
+
+    assertThat(List.of(sale, edit))
+        .map(id -> revertTransaction(id).get("outcome").textValue())
+        .containsOnly("unchanged");
+  }
+
+  @Test
+  void commitsOnlyTheConfirmedPlan() {
+    String edit = transact(west, formatSet(ACME, "phone", 2), formatSet(ACME, "city", 2));
+    String later = transact(admin, formatSet(ACME, "city", 3));
+    JsonNode plan =
+        admin.post("/v1/revert", "{'transaction':'%s','dryRun':true}", edit).at("/results/0/plan");
+    revertTransaction(later);
+
+    JsonNode changed =
+        admin.post("/v1/revert", "{'transaction':'%s','plan':%s}", edit, plan).at("/results/0");
+
+    assertThat(changed.get("outcome").textValue()).isEqualTo("planChanged");
+    assertThat(readField(ACME, "phone")).isEqualTo("2");
+    assertThat(runCommand("revert", edit, "--plan", changed.get("plan").textValue()))
+        .map(result -> result.get("operationCount").intValue())
+        .containsExactly(2);
+  }
+
+  @Test
+  void keepsTheNewCounterNodeOfAnAmendedOrder() {
+    String order =
+        transact(
+            west,
+            formatInsert(ACME, "4711", "{}"),
+            "{'op':'ensure','parent':'~/west/acme','name':'credit','as':'credit'}",
+            "{'op':'add','node':'$credit','field':'balance','delta':900}");
+    admin.commit(formatSet(ACME + "/4711", "status", "'shipped'"));
+
+    assertThat(revertTransaction(order).get("outcome").textValue()).isEqualTo("unchanged");
+    assertThat(readField(ACME + "/credit", "balance")).isEqualTo("900");
+  }
+
+  @Test
+  void sparesAWholeMergeUntilItsDuplicateCanReturn() {
+    String merge =
+        transact(
+            admin,
+            "{'op':'add','node':'~/east/bolt','field':'carried','delta':10}",
+            "{'op':'merge','node':'~/west/acme','into':'~/east/bolt','withChildren':true}");
+    admin.commit(formatInsert("~/west", "acme", "{}"));
+
+    assertThat(revertTransaction(merge).get("spared")).hasSize(2);
+    assertThat(readField("~/east/bolt", "carried")).isEqualTo("10");
+    admin.commit("{'op':'rename','node':'~/west/acme','name':'other'}");
+    assertThat(revertTransaction(merge).get("spared")).isEmpty();
+    assertThat(readField(ACME, "stock")).isEqualTo("10");
+  }
+
+  @Test
+  void restoresANodeThatAnEnsuredOneHasReplaced() {
+    admin.commit(formatInsert(ACME, "orders", "{}"), formatInsert(ACME + "/orders", "4711", "{}"));
+    String replacement =
+        transact(
+            west,
+            "{'op':'delete','node':'~/west/acme/orders'}",
+            "{'op':'ensure','parent':'~/west/acme','name':'orders'}");
+
+    revertTransaction(replacement);
+
+    assertThat(listNames(ACME + "/orders")).containsExactly("4711");
+  }
+
+  @Test
+  void reversesAPeriodThroughItsOwnLaterWritesAndWhateverItsLabels() {
+    String from = admin.commit(formatSet(ACME, "phone", 1));
+    placeOrder("1", 3);
+    west.commit("{'op':'add','node':'~/west/acme/orders/1','field':'discount','delta':5}");
+    for (String label : List.of("revert", "erasure", "edit", "edit", "edit", "edit")) {
+      west.post(
+          "/v1/transact",
+          "{'idempotencyKey':'%s','metadata':{'label':'%s'},'operations':[%s]}",
+          UUID.randomUUID(),
+          label,
+          formatSet(ACME, "phone", 2));
+    }
+
+    runCommand("revert", "--author", testName + "west", "--from", from);
+
+    assertThat(listNames(ACME)).isEmpty();
+    assertThat(List.of("phone", "stock"))
+        .map(field -> readField(ACME, field))
+        .containsExactly("1", "10");
+  }
+
+  @Test
+  void leavesTheWorkOfOthersThatTheAuthorHasRetried() {
+    String order =
+        transact(
+            west,
+            "{'op':'expect','node':'~/west/acme','field':'stock','equals':20}",
+            formatAddition(-1));
+    String from = admin.commit(formatSet(ACME, "stock", 20));
+    admin.post("/v1/inbox/retry", "{'transaction':'%s'}", order);
+    String request = "{'author':'%s','from':'%s','dryRun':true}";
+
+    JsonNode retry = admin.post("/v1/revert", request, testName + "west", from).at("/results/0");
+
+    assertThat(retry.get("outcome").textValue()).isEqualTo("reverted");
+    assertThat(admin.post("/v1/revert", request, "admin", from).findValues("transaction"))
+        .doesNotContain(retry.get("transaction"));
+  }
+
+  @Test
+  void findsAReferenceAmongMoreThanOnePageOfFormerOnes() {
+    String insertion = transact(west, formatInsert(ACME, "terms", "{}"));
+    String reference = "{'ref':'%s'}".formatted(admin.getId(ACME + "/terms"));
+    admin.commit(formatInsert("~/east", "list", "{}"));
+    String[] sources = new String[10_001];
+    Arrays.setAll(
+        sources, index -> formatInsert("~/east/list", "s" + index, "{'terms':" + reference + "}"));
+    admin.commit(sources[0].replace("~/east/list", "~/east"));
+    admin.commit(Arrays.copyOfRange(sources, 1, sources.length));
+    admin.commit("{'op':'delete','node':'~/east/list'}");
+
+    assertThat(revertTransaction(insertion).at("/spared/0/reason").textValue())
+        .endsWith("/east/s0 refers to it");
   }
 
   @Test

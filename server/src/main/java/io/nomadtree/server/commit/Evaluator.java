@@ -215,6 +215,13 @@ final class Evaluator {
     }
     authorizer.begin(queued);
     boolean isIncomplete = false;
+    try {
+      guards.requireUnchanged(upload.request().getTrial().getUnchangedFactsList());
+    } catch (MissingFact _) {
+      isIncomplete = true;
+    } catch (Failure failure) {
+      return failure;
+    }
     Failure firstFailure = null;
     List<Integer> conflictingIndexes = new ArrayList<>(0);
     for (int index = 0; index < queued.operations().size(); index++) {

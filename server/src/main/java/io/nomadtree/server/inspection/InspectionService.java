@@ -17,12 +17,14 @@ import io.nomadtree.server.proto.HistoryQuery;
 import io.nomadtree.server.proto.InspectionRequest;
 import io.nomadtree.server.proto.InspectionResponse;
 import io.nomadtree.server.proto.NodeChanges;
+import io.nomadtree.server.proto.NodeFact;
 import io.nomadtree.server.proto.ShardEntry;
 import io.nomadtree.server.proto.ShardWrites;
 import io.nomadtree.server.proto.StoreQuery;
 import io.nomadtree.server.proto.StoredRules;
 import io.nomadtree.server.proto.StoredTransaction;
 import io.nomadtree.server.proto.TransactionIdList;
+import io.nomadtree.server.proto.WriterQuery;
 import io.nomadtree.server.rpc.ShardRouter;
 import io.nomadtree.server.rules.SourcePageCache;
 import io.nomadtree.server.rules.SourceReader;
@@ -144,6 +146,15 @@ public final class InspectionService {
         yield readVersions(
                 query.getTo(), query.getNodesList(), reader -> reader.compareNodes(query))
             .thenCombine(leased, (changes, _) -> response.setNodeChanges(changes));
+      }
+      case WRITERS -> {
+        WriterQuery query = request.getWriters();
+        yield readVersions(
+                query.getTo(),
+                query.getFactsList().stream().map(NodeFact::getNode).toList(),
+                versions ->
+                    new WriterLister(versions.state(), versions.reader(), query).listWriters())
+            .thenApply(response::setWriters);
       }
       case CHILDREN -> {
         ChildQuery query = request.getChildren();

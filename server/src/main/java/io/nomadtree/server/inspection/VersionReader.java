@@ -2,10 +2,8 @@ package io.nomadtree.server.inspection;
 
 import com.google.protobuf.ByteString;
 import io.nomadtree.core.NodeId;
-import io.nomadtree.core.Values;
-import io.nomadtree.core.codec.WireReader;
-import io.nomadtree.protocol.OperationKind;
-import io.nomadtree.protocol.Value;
+import io.nomadtree.core.NomadtreeException;
+import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.server.proto.ChildList;
 import io.nomadtree.server.proto.ChildQuery;
 import io.nomadtree.server.proto.ComparisonQuery;
@@ -19,11 +17,9 @@ import io.nomadtree.server.shard.ShardState;
 import io.nomadtree.server.storage.Messages;
 import io.nomadtree.server.tree.Cell;
 import io.nomadtree.server.tree.Edge;
-import io.nomadtree.server.tree.FieldVersion;
 import io.nomadtree.server.tree.Header;
 import io.nomadtree.server.tree.TreeReader;
 import io.nomadtree.server.tree.Writer;
-import java.math.BigDecimal;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Deque;
@@ -91,22 +87,30 @@ record VersionReader(ShardState state, TreeReader reader, MemoryAccount memory) 
   }
 
   private NodeChanges readReferenceSources(ComparisonQuery query) {
-    NodeChanges.Builder result = NodeChanges.newBuilder();
-    int remainingCount = MAX_REFERENCE_SOURCE_COUNT;
-    for (int i = 0; i < query.getNodesCount() && remainingCount > 0; i++) {
-      List<ByteString> sources =
-          reader.readReferences(NodeId.of(query.getNodes(i)), 0).stream()
-              .flatMap(write -> write.getSourcesList().stream())
-              .limit(remainingCount)
-              .toList();
-      result.addChangesBuilder().addAllReferenceSources(sources);
-      remainingCount -= sources.size();
-    }
-    return result.build();
+    Comparator<ByteString> order = ByteString.unsignedLexicographicalComparator();
+    List<ByteString> sources =
+        query.getNodesList().stream()
+            .flatMap(target -> reader.readReferences(NodeId.of(target), 0).stream())
+            .flatMap(write -> write.getSourcesList().stream())
+            .filter(source -> order.compare(source, query.getAfterReferenceSource()) > 0)
+            .sorted(order)
+            .distinct()
+            .limit(MAX_REFERENCE_SOURCE_COUNT)
+            .toList();
+    return NodeChanges.newBuilder()
+        .addChanges(
+            NodeChange.newBuilder()
+                .addAllReferenceSources(sources)
+                .setHasMoreReferenceSources(sources.size() == MAX_REFERENCE_SOURCE_COUNT))
+        .build();
   }
 
   /** Returns the state of each node at both ends of the query. */
   NodeChanges compareNodes(ComparisonQuery query) {
+    if (query.getSumsAdditions()) {
+      throw new NomadtreeException(
+          ErrorCode.UNSUPPORTED_VERSION, "finish the cluster's upgrade before this revert");
+    }
     long oldestTimestamp = query.getFrom() == 0 ? query.getTo() : query.getFrom();
     state.checkRetained(oldestTimestamp);
     NodeChanges result =
@@ -126,10 +130,7 @@ record VersionReader(ShardState state, TreeReader reader, MemoryAccount memory) 
           .getAfterBuilder()
           .addFieldsBuilder()
           .setName(cell.name())
-          .setValue(
-              query.getSumsAdditions()
-                  ? sumAdditions(cell, query.getFrom(), query.getTo())
-                  : reader.readValue(cell, query.getTo()));
+          .setValue(reader.readValue(cell, query.getTo()));
       return result.build();
     }
     for (int i = 0; i < query.getNodesCount() && !comparer.isPageFull(); i++) {
@@ -141,22 +142,6 @@ record VersionReader(ShardState state, TreeReader reader, MemoryAccount memory) 
               i == 0 ? query.getAfterField() : ""));
     }
     return result.build();
-  }
-
-  private Value sumAdditions(Cell cell, long from, long to) {
-    BigDecimal[] sum = {BigDecimal.ZERO};
-    reader.forEachVersion(
-        cell,
-        to,
-        Integer.MAX_VALUE,
-        from,
-        stored -> {
-          FieldVersion version = FieldVersion.read(WireReader.of(stored));
-          if (version.writer().timestamp() > from && version.writer().kind() == OperationKind.ADD) {
-            sum[0] = sum[0].add(Values.toNumber(version.operand()));
-          }
-        });
-    return Values.ofDecimal(sum[0]);
   }
 
   /**

@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +36,8 @@ import org.jspecify.annotations.Nullable;
 final class DraftTree implements ReferenceTrial.View {
   /** Above what a delete reads of its subtree, and what a merge that can commit copies. */
   private static final int MAX_LISTED_FIELD_BYTES = 80 << 20;
+
+  private static final int MAX_LISTED_SOURCE_COUNT = 100_000;
 
   private record FieldWrite(OperationKind kind, String field, Value operand) {}
 
@@ -158,11 +161,18 @@ final class DraftTree implements ReferenceTrial.View {
   }
 
   /** Returns the nodes that can have a live reference to one of {@code targets}. */
+  Stream<NodeId> streamReferenceSources(Set<NodeId> targets) {
+    return Stream.concat(
+        targets.stream()
+            .flatMap(target -> referenceSources.getOrDefault(target, Set.of()).stream()),
+        snapshot.streamReferenceSources(targets));
+  }
+
   @Override
   public Set<NodeId> listReferenceSources(Set<NodeId> targets) {
-    Set<NodeId> sources = snapshot.listReferenceSources(targets);
-    targets.forEach(target -> sources.addAll(referenceSources.getOrDefault(target, Set.of())));
-    return sources;
+    return streamReferenceSources(targets)
+        .limit(MAX_LISTED_SOURCE_COUNT)
+        .collect(Collectors.toCollection(LinkedHashSet::new));
   }
 
   @Override

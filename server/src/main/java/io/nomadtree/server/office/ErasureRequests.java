@@ -114,7 +114,7 @@ final class ErasureRequests {
         .getTimestamp();
   }
 
-  private static List<ErasureReport> listReports(ClusterAccess cluster) {
+  static List<ErasureReport> listReports(ClusterAccess cluster) {
     List<ErasureReport> reports = new ArrayList<>();
     // No ID is 0.
     for (long after = 0; ; after = reports.getLast().getErasure().getId()) {

@@ -9,7 +9,6 @@ import io.nomadtree.server.proto.ComparisonQuery;
 import io.nomadtree.server.proto.InspectionRequest;
 import io.nomadtree.server.proto.InspectionResponse;
 import io.nomadtree.server.proto.NodeChange;
-import java.math.BigDecimal;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -48,13 +47,6 @@ final class FieldCache {
             .getAfter()
             .getFields(0)
             .getValue();
-  }
-
-  /** Returns the sum of what the commits after {@code from} have added to the field. */
-  BigDecimal sumAdditions(NodeId node, String field, long from) {
-    ComparisonQuery.Builder query =
-        ComparisonQuery.newBuilder().setOnlyField(field).setFrom(from).setSumsAdditions(true);
-    return Values.toNumber(readNode(node, query).getAfter().getFields(0).getValue());
   }
 
   /** Returns a new map. Of a node above {@link #MAX_NODE_BYTES} it has only some fields. */

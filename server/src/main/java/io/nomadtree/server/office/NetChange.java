@@ -4,6 +4,7 @@ import io.nomadtree.core.FieldRules;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.protocol.ErrorCode;
+import io.nomadtree.protocol.Operation;
 import io.nomadtree.protocol.TransactionRecord;
 import io.nomadtree.server.office.EffectLister.Effect;
 import io.nomadtree.server.tree.Cell;
@@ -21,14 +22,26 @@ import java.util.Set;
 final class NetChange {
   private static final int MAX_NODE_COUNT = 50_000;
 
+  /** What the commit has done to one field. */
+  enum FieldWrite {
+    ADDITION,
+    /** Only {@code max} and {@code min}. */
+    EXTREMUM,
+    OVERWRITE
+  }
+
   final SnapshotTree before;
   final SnapshotTree after;
 
   /** Those that it can have created, moved, renamed or ended. An ended one follows its parent. */
   final Set<NodeId> nodes = new LinkedHashSet<>();
 
-  /** For each field that it can have changed, whether it has only added to it. */
-  final Map<Cell, Boolean> isAdditionByCell = new LinkedHashMap<>();
+  final Map<Cell, FieldWrite> writesByCell = new LinkedHashMap<>();
+
+  final boolean hasAddition;
+
+  /** Whether its operations show that its changes depend on each other. */
+  final boolean isIndivisible;
 
   NetChange(ClusterAccess cluster, TransactionRecord record) {
     long timestamp = record.getVerdict().getTimestamp();
@@ -46,7 +59,10 @@ final class NetChange {
       NodeId node = effect.findRestructuredNode();
       if (write != null) {
         Cell cell = new Cell(NodeId.of(write.node()), write.field());
-        isAdditionByCell.merge(cell, effect.operation().hasAdd(), Boolean::logicalAnd);
+        writesByCell.merge(
+            cell,
+            classifyWrite(effect.operation()),
+            (earlier, later) -> earlier == later ? later : FieldWrite.OVERWRITE);
       } else if (node != null) {
         restructured.add(node);
       } else if (effect.createdNode() != null) {
@@ -59,6 +75,32 @@ final class NetChange {
     }
     // The steps of a merge name its descendants first.
     restructured.reversed().forEach(this::addSubtree);
+    List<Operation> operations = record.getTransaction().getOperationsList();
+    hasAddition = operations.stream().anyMatch(Operation::hasAdd);
+    boolean replacesNode =
+        operations.stream().anyMatch(Operation::hasDelete)
+            && nodes.stream().anyMatch(this::isCreated);
+    isIndivisible =
+        hasAddition || replacesNode || operations.stream().anyMatch(NetChange::isMergeOrGuard);
+  }
+
+  private static FieldWrite classifyWrite(Operation operation) {
+    return switch (operation.getKindCase()) {
+      case ADD -> FieldWrite.ADDITION;
+      case MAX, MIN -> FieldWrite.EXTREMUM;
+      default -> FieldWrite.OVERWRITE;
+    };
+  }
+
+  /** The importer's expect with {@code valid_from} only identifies the node of one row. */
+  private static boolean isMergeOrGuard(Operation operation) {
+    return operation.hasMerge()
+        || operation.hasExpectChildren()
+        || (operation.hasExpect() && operation.getExpect().getValidFrom() == 0);
+  }
+
+  boolean isCreated(NodeId node) {
+    return nodes.contains(node) && !isLive(before, node) && isLive(after, node);
   }
 
   static boolean isLive(SnapshotTree snapshot, NodeId node) {
@@ -67,7 +109,7 @@ final class NetChange {
 
   void expectNodes(SnapshotTree snapshot) {
     snapshot.expectNodes(nodes);
-    snapshot.expectNodes(isAdditionByCell.keySet().stream().map(Cell::node).toList());
+    snapshot.expectNodes(writesByCell.keySet().stream().map(Cell::node).toList());
   }
 
   /** Adds {@code top}, and the descendants that have ended with it. */
@@ -92,7 +134,7 @@ final class NetChange {
           before
               .getFields(node)
               .keySet()
-              .forEach(name -> isAdditionByCell.put(new Cell(node, name), false));
+              .forEach(name -> writesByCell.put(new Cell(node, name), FieldWrite.OVERWRITE));
         }
       }
     }
@@ -100,11 +142,18 @@ final class NetChange {
 
   /** Returns whether {@code node} is new. */
   private boolean addNode(NodeId node) {
-    if (nodes.size() == MAX_NODE_COUNT && !nodes.contains(node)) {
+    boolean isNew = nodes.add(node);
+    checkNodeCount(nodes.size());
+    return isNew;
+  }
+
+  static void checkNodeCount(int nodeCount) {
+    if (nodeCount > MAX_NODE_COUNT) {
       throw new NomadtreeException(
           ErrorCode.LIMIT_EXCEEDED,
-          "the transaction has created, moved or deleted over " + MAX_NODE_COUNT + " nodes");
+          "the subtrees that the transaction has created, moved or deleted have over "
+              + MAX_NODE_COUNT
+              + " nodes");
     }
-    return nodes.add(node);
   }
 }

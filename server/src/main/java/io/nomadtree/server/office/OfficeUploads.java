@@ -68,6 +68,10 @@ record OfficeUploads(ClusterAccess access) {
 
   /** Returns the verdict of {@code transaction}. A failure is never stored. */
   Verdict uploadTrial(Transaction transaction, boolean storesCommit) {
+    return uploadTrial(transaction, Trial.newBuilder().setStoresCommit(storesCommit).build());
+  }
+
+  Verdict uploadTrial(Transaction transaction, Trial trial) {
     return await(
         Trials.uploadTrial(
             access.reads().router(),
@@ -75,6 +79,6 @@ record OfficeUploads(ClusterAccess access) {
             Grants.toGrantSet(access.principal()).toByteString(),
             transaction,
             transaction.getBase(),
-            Trial.newBuilder().setStoresCommit(storesCommit).build()));
+            trial));
   }
 }

@@ -30,6 +30,10 @@ record RevertIds(ClusterAccess cluster, IdempotencyKeys keys) implements CopyFin
     return TransactionIds.create(deriveHomeKey(nonce), nonce);
   }
 
+  boolean isRevertId(TransactionId id) {
+    return id.getHomeKey() == deriveHomeKey(id.getNonce());
+  }
+
   /** Returns the value of {@code Metadata.node_copies}. */
   static ByteString encodeCopies(Map<NodeId, NodeId> copiesByOriginal) {
     List<ByteString> ids = new ArrayList<>();
@@ -49,7 +53,7 @@ record RevertIds(ClusterAccess cluster, IdempotencyKeys keys) implements CopyFin
     return CompletableFuture.supplyAsync(
         () ->
             Stream.concat(
-                    creators.stream().filter(id -> id.getHomeKey() == deriveHomeKey(id.getNonce())),
+                    creators.stream().filter(this::isRevertId),
                     cluster.findFirstAttempts(endings).values().stream().map(this::deriveRevertId))
                 .gather(Gatherers.mapConcurrent(MAX_CONCURRENT_READ_COUNT, this::readCopies))
                 .flatMap(List::stream)

@@ -1,7 +1,10 @@
 package io.nomadtree.server.office;
 
+import static io.nomadtree.server.office.NodeFacts.createFact;
+
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.NodeNames;
+import io.nomadtree.core.OperationNodes;
 import io.nomadtree.core.Placement;
 import io.nomadtree.core.Values;
 import io.nomadtree.protocol.Add;
@@ -14,113 +17,162 @@ import io.nomadtree.protocol.Operation;
 import io.nomadtree.protocol.Rename;
 import io.nomadtree.protocol.SetField;
 import io.nomadtree.protocol.Value;
+import io.nomadtree.server.office.NetChange.FieldWrite;
 import io.nomadtree.server.office.SnapshotTree.Slot;
+import io.nomadtree.server.proto.NodeFact;
+import io.nomadtree.server.proto.NodeFact.Kind;
 import io.nomadtree.server.tree.Cell;
-import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Appends the operations that reverse one {@link NetChange} on the present tree. It changes a fact
- * only if that still has the value which the commit gave it. One step can need another, as a move
- * needs its former parent, so it repeats those that are left while any makes progress. Used once.
+ * only if no commit has changed it since. One step can need another, as a move needs its former
+ * parent, so it repeats those that are left while any makes progress. Used once.
  */
 final class RevertPlan {
   private static final int MAX_PASS_COUNT = 32;
+  private static final String NODE_ENDED = "the node has been deleted or merged since";
+
+  /** What an obstacle to a step means. */
+  private enum Necessity {
+    /** If the commit is indivisible, all its changes are spared. */
+    REQUIRED,
+    /** Only the step is spared. */
+    SEPARABLE,
+    /** Nothing is spared, because the tree is right without the step. */
+    OPTIONAL
+  }
 
   /** {@code attempt} appends the step's operations, or returns the obstacle and appends nothing. */
-  private record Step(NodeId node, @Nullable String field, Supplier<@Nullable String> attempt) {}
+  private record Step(
+      NodeId node,
+      @Nullable String field,
+      Necessity necessity,
+      Supplier<@Nullable String> attempt) {}
 
   private final NetChange change;
   private final ServerDraft draft;
-  private final DraftTree tree;
-  private final RevertReport report;
-
-  /**
-   * What the operations in {@link #tree} have added to each field, as earlier plans of a dry run.
-   */
-  private final Map<Cell, BigDecimal> draftAdditions;
+  private final RevertBase base;
+  private final ChangeDetector detector;
+  private final RevertSubtrees subtrees;
+  private DraftTree tree;
+  private RevertReport report = new RevertReport();
 
   /** The node that stands for each ended one. An inserted node cannot get its ID back. */
   private final Map<NodeId, NodeId> copiesByNode = new HashMap<>();
 
+  private final Set<NodeId> copies = new HashSet<>();
   private final Set<NodeId> deletedNodes = new HashSet<>();
+  private final Set<NodeFact> unchangedFacts = new LinkedHashSet<>();
+  private final List<Step> completedSteps = new ArrayList<>();
+  private final Map<Step, String> obstaclesByStep = new HashMap<>();
   private List<Step> steps = new ArrayList<>();
 
-  RevertPlan(
-      NetChange change,
-      ServerDraft draft,
-      DraftTree tree,
-      Map<Cell, BigDecimal> draftAdditions,
-      RevertReport report) {
-    this.draftAdditions = draftAdditions;
+  /** {@code draft} is on the tree of {@code base}. */
+  RevertPlan(NetChange change, ServerDraft draft, RevertBase base, RevertIds ids) {
     this.change = change;
     this.draft = draft;
-    this.tree = tree;
-    this.report = report;
+    this.base = base;
+    tree = base.getTree();
+    detector = new ChangeDetector(ids, base, change.after.getTimestamp());
+    subtrees = new RevertSubtrees(change, tree, detector, this::formatPath);
   }
 
-  /** Returns the node that it creates for each ended one. */
-  Map<NodeId, NodeId> appendOperations() {
+  /** If the result has no operation, the draft must not be uploaded. */
+  RevertReport appendOperations() {
     change.expectNodes(tree.getSnapshot());
-    List<Cell> additions = new ArrayList<>();
-    change.isAdditionByCell.forEach(
-        (cell, isAddition) -> {
-          if (wasLive(cell.node()) && isLiveAfter(cell.node())) {
-            planField(cell, isAddition, additions);
-          }
-        });
+    change.nodes.forEach(detector::expectNode);
+    change.writesByCell.forEach((cell, write) -> detector.expectFact(createFieldFact(cell, write)));
+    planFields(node -> wasLive(node) && isLiveAfter(node), /* areAdditions= */ false);
     change.nodes.forEach(this::planNode);
-    runSteps();
-    revertEnsuredNodes(additions);
-    // An order that stays, or that someone has cancelled, must not be refunded here.
-    boolean keepsInsertedNode =
-        change.nodes.stream()
-            .anyMatch(node -> isCreated(node) && !node.isEnsured() && !deletedNodes.contains(node));
-    for (Cell cell : additions) {
-      addStep(
-          cell.node(),
-          cell.name(),
-          () ->
-              keepsInsertedNode
-                  ? "it can belong to an inserted node that this revert does not delete"
-                  : revertAddition(cell));
+    List<NodeId> ensuredNodes = listEnsuredNodes();
+    for (NodeId node : ensuredNodes.reversed()) {
+      addStep(node, null, Necessity.OPTIONAL, () -> deleteEnsuredNode(node));
     }
     runSteps();
+    // Others share an ensured node. So if it is in use, it only loses what the commit wrote.
+    Set<NodeId> keptNodes = new HashSet<>(ensuredNodes);
+    keptNodes.removeAll(deletedNodes);
+    planFields(keptNodes::contains, /* areAdditions= */ false);
+    planFields(
+        node -> keptNodes.contains(node) || (wasLive(node) && isLiveAfter(node)),
+        /* areAdditions= */ true);
+    runSteps();
+    reportSparedSteps();
+    return report;
+  }
+
+  Map<NodeId, NodeId> getCopiesByNode() {
     return copiesByNode;
   }
 
-  private void planField(Cell cell, boolean isAddition, List<Cell> additions) {
+  /** Returns the facts that the operations rely on, which the commit must find unchanged. */
+  Set<NodeFact> getUnchangedFacts() {
+    return unchangedFacts;
+  }
+
+  private void planFields(Predicate<NodeId> filter, boolean areAdditions) {
+    change.writesByCell.forEach(
+        (cell, write) -> {
+          if ((write == FieldWrite.ADDITION) == areAdditions && filter.test(cell.node())) {
+            planField(cell, write);
+          }
+        });
+  }
+
+  /** A write without effect is reversed too, so that it spares no change of an earlier commit. */
+  private void planField(Cell cell, FieldWrite write) {
     Value previous = change.before.getValue(cell.node(), cell.name());
     Value written = change.after.getValue(cell.node(), cell.name());
-    if (Values.areIdentical(previous, written)) {
-      return;
-    }
-    if (isAddition) {
-      additions.add(cell);
-    } else {
-      addStep(cell.node(), cell.name(), () -> restoreField(cell, written, previous));
-    }
+    Necessity necessity = write == FieldWrite.EXTREMUM ? Necessity.SEPARABLE : Necessity.REQUIRED;
+    addStep(
+        cell.node(),
+        cell.name(),
+        Values.areIdentical(previous, written) ? Necessity.OPTIONAL : necessity,
+        () -> revertField(cell, write, previous, written));
+  }
+
+  private static NodeFact createFieldFact(Cell cell, FieldWrite write) {
+    Kind kind = write == FieldWrite.ADDITION ? Kind.COUNTER_ORIGIN : Kind.FIELD;
+    return createFact(kind, cell.node(), cell.name());
   }
 
   private void planNode(NodeId node) {
     Slot previous = change.before.findSlot(node);
     Slot written = change.after.findSlot(node);
     if (previous != null && written == null) {
-      addStep(node, null, () -> recreateNode(node, previous));
+      addStep(node, null, Necessity.REQUIRED, () -> recreateNode(node, previous));
     } else if (previous != null && !previous.equals(written)) {
-      addStep(node, null, () -> restorePosition(node, Objects.requireNonNull(written), previous));
+      planPosition(node, Objects.requireNonNull(written), previous);
     } else if (previous == null && written != null && isTopInsertion(node, written)) {
-      addStep(node, null, () -> deleteSubtree(node));
+      addStep(node, null, Necessity.REQUIRED, () -> deleteSubtree(node));
     }
+  }
+
+  /** The additions of a commit can be the amounts in the subtrees that it has moved. */
+  private void planPosition(NodeId node, Slot written, Slot previous) {
+    boolean carriesAmounts =
+        change.hasAddition && !previous.parent().equals(written.parent()) && tree.isLive(node);
+    String obstacle = carriesAmounts ? subtrees.findChangeOfMovedSubtree(node) : null;
+    if (carriesAmounts) {
+      unchangedFacts.add(createFact(Kind.SUBTREE, node));
+    }
+    addStep(
+        node,
+        null,
+        Necessity.REQUIRED,
+        () -> obstacle != null ? obstacle : restorePosition(node, written, previous));
   }
 
   /** An inserted node is reverted with all that the commit has created below it, or not at all. */
@@ -130,39 +182,30 @@ final class RevertPlan {
 
   private boolean hasInsertedAncestor(Slot slot) {
     NodeId ancestor = slot.parent();
-    while (isCreated(ancestor) && ancestor.isEnsured()) {
+    while (change.isCreated(ancestor) && ancestor.isEnsured()) {
       ancestor = Objects.requireNonNull(change.after.findSlot(ancestor)).parent();
     }
-    return isCreated(ancestor);
+    return change.isCreated(ancestor);
   }
 
-  /** Others share an ensured node. So if it is in use, it only loses what the commit wrote. */
-  private void revertEnsuredNodes(List<Cell> additions) {
-    Set<NodeId> keptNodes = new HashSet<>();
-    for (NodeId node : List.copyOf(change.nodes).reversed()) {
-      Slot slot = node.isEnsured() && isCreated(node) ? change.after.findSlot(node) : null;
-      if (slot != null
-          && !hasInsertedAncestor(slot)
-          && tree.isLive(node)
-          && (!tree.listChildren(node).isEmpty() || deleteSubtree(node) != null)) {
-        keptNodes.add(node);
-      }
-    }
-    change.isAdditionByCell.forEach(
-        (cell, isAddition) -> {
-          if (keptNodes.contains(cell.node())) {
-            planField(cell, isAddition, additions);
-          }
-        });
+  /** Returns the ensured nodes that the commit has created outside its inserted subtrees. */
+  private List<NodeId> listEnsuredNodes() {
+    return change.nodes.stream()
+        .filter(node -> node.isEnsured() && change.isCreated(node))
+        .filter(node -> !hasInsertedAncestor(Objects.requireNonNull(change.after.findSlot(node))))
+        .toList();
   }
 
-  private void addStep(NodeId node, @Nullable String field, Supplier<@Nullable String> attempt) {
-    steps.add(new Step(node, field, attempt));
+  private void addStep(
+      NodeId node,
+      @Nullable String field,
+      Necessity necessity,
+      Supplier<@Nullable String> attempt) {
+    steps.add(new Step(node, field, necessity, attempt));
   }
 
-  /** Runs the steps, and those that they add, and reports the ones that are left. */
+  /** Runs the steps, and those that they add. The ones that have an obstacle are left. */
   private void runSteps() {
-    Map<Step, String> obstaclesByStep = new HashMap<>();
     boolean hasProgress = true;
     for (int pass = 0; hasProgress && pass < MAX_PASS_COUNT; pass++) {
       List<Step> attempted = steps;
@@ -172,30 +215,68 @@ final class RevertPlan {
         String obstacle = step.attempt.get();
         if (obstacle == null) {
           hasProgress = true;
+          completedSteps.add(step);
         } else {
           obstaclesByStep.put(step, obstacle);
           steps.add(step);
         }
       }
     }
-    for (Step step : steps) {
-      String obstacle = obstaclesByStep.getOrDefault(step, "it depends on too many other steps");
-      report.addSparedChange(step.node, () -> formatPath(step.node), step.field, obstacle);
-    }
-    steps = new ArrayList<>();
   }
 
-  private @Nullable String restoreField(Cell cell, Value written, Value previous) {
-    if (!tree.isLive(cell.node())) {
-      return "the node has been deleted or merged since";
+  private void reportSparedSteps() {
+    List<Step> spared = new ArrayList<>(steps);
+    if (change.isIndivisible
+        && steps.stream().anyMatch(step -> step.necessity == Necessity.REQUIRED)) {
+      base.discardDraft();
+      tree = base.getTree();
+      report = new RevertReport();
+      completedSteps.forEach(
+          step -> obstaclesByStep.put(step, "it belongs with another change that is spared"));
+      spared.addAll(completedSteps);
+      spared.removeIf(step -> step.field != null && copies.contains(step.node));
     }
-    Value current = getValue(cell);
-    if (Values.areIdentical(current, previous)) {
+    for (Step step : spared) {
+      if (step.necessity != Necessity.OPTIONAL) {
+        String obstacle = obstaclesByStep.getOrDefault(step, "it depends on too many other steps");
+        report.addSparedChange(step.node, () -> formatPath(step.node), step.field, obstacle);
+      }
+    }
+  }
+
+  private @Nullable String revertField(Cell cell, FieldWrite write, Value previous, Value written) {
+    if (deletedNodes.contains(cell.node())) {
       return null;
     }
-    if (!Values.areIdentical(current, written)) {
-      return "the field has been changed since";
+    if (!tree.isLive(cell.node())) {
+      return NODE_ENDED;
     }
+    if (detector.isChanged(createFieldFact(cell, write))) {
+      return write == FieldWrite.ADDITION
+          ? "the field has been overwritten since"
+          : "the field has been changed since";
+    }
+    if (write == FieldWrite.OVERWRITE && change.hasAddition && !cell.node().isRoot()) {
+      // The additions can be the sums of the parent that the node had.
+      NodeFact parent = createFact(Kind.PARENT, cell.node());
+      if (detector.isChanged(parent)) {
+        return "the node has been moved since";
+      }
+      unchangedFacts.add(parent);
+    }
+    if (write != FieldWrite.ADDITION) {
+      return restoreField(cell, previous);
+    }
+    Add.Builder add =
+        Add.newBuilder()
+            .setNode(cell.node().toBytes())
+            .setField(cell.name())
+            .setDelta(Values.toNumber(previous).subtract(Values.toNumber(written)).toPlainString());
+    appendOperation(cell.node(), Operation.newBuilder().setAdd(add));
+    return null;
+  }
+
+  private @Nullable String restoreField(Cell cell, Value previous) {
     Value restored = redirectReference(previous);
     if (restored == null) {
       return "the target of its former reference has been deleted or merged";
@@ -209,40 +290,9 @@ final class RevertPlan {
     return null;
   }
 
-  private @Nullable String revertAddition(Cell cell) {
-    if (!tree.isLive(cell.node())) {
-      return "the node has been deleted or merged since";
-    }
-    Value current = getValue(cell);
-    if (!current.hasDecimal()) {
-      return "the field no longer holds a number";
-    }
-    BigDecimal written = Values.toNumber(change.after.getValue(cell.node(), cell.name()));
-    BigDecimal laterChange = Values.toNumber(current).subtract(written);
-    if (laterChange.signum() != 0 && laterChange.compareTo(sumLaterAdditions(cell)) != 0) {
-      return "the field has been overwritten since";
-    }
-    BigDecimal delta =
-        Values.toNumber(change.before.getValue(cell.node(), cell.name())).subtract(written);
-    draftAdditions.merge(cell, delta, BigDecimal::add);
-    Add.Builder add =
-        Add.newBuilder()
-            .setNode(cell.node().toBytes())
-            .setField(cell.name())
-            .setDelta(delta.toPlainString());
-    appendOperation(cell.node(), Operation.newBuilder().setAdd(add));
-    return null;
-  }
-
-  private BigDecimal sumLaterAdditions(Cell cell) {
-    return tree.getSnapshot()
-        .sumAdditions(cell.node(), cell.name(), change.after.getTimestamp())
-        .add(draftAdditions.getOrDefault(cell, BigDecimal.ZERO));
-  }
-
   private @Nullable String restorePosition(NodeId node, Slot written, Slot previous) {
     if (!tree.isLive(node)) {
-      return "the node has been deleted or merged since";
+      return NODE_ENDED;
     }
     Slot current = new Slot(tree.getParent(node), tree.getName(node));
     boolean restoresParent = !previous.parent().equals(written.parent());
@@ -251,11 +301,8 @@ final class RevertPlan {
         new Slot(
             restoresParent ? findCounterpart(previous.parent()) : current.parent(),
             restoresName ? previous.name() : current.name());
-    if (target.equals(current)) {
-      return null;
-    }
-    if ((restoresParent && !current.parent().equals(written.parent()))
-        || (restoresName && !current.name().equals(written.name()))) {
+    if ((restoresParent && detector.isChanged(createFact(Kind.PARENT, node)))
+        || (restoresName && detector.isChanged(createFact(Kind.NAME, node)))) {
       return "the node has been moved or renamed since";
     }
     String obstacle = findObstacle(target, node);
@@ -315,7 +362,11 @@ final class RevertPlan {
     copiesByNode.put(node, copy);
     fields.forEach(
         (name, value) ->
-            addStep(copy, name, () -> restoreField(new Cell(copy, name), Values.ABSENT, value)));
+            addStep(
+                copy,
+                name,
+                Values.isLiveReference(value) ? Necessity.SEPARABLE : Necessity.REQUIRED,
+                () -> restoreField(new Cell(copy, name), value)));
     return null;
   }
 
@@ -338,59 +389,24 @@ final class RevertPlan {
     return insert;
   }
 
+  private @Nullable String deleteEnsuredNode(NodeId node) {
+    return tree.isLive(node) && !tree.listChildren(node).isEmpty()
+        ? "it has children"
+        : deleteSubtree(node);
+  }
+
   private @Nullable String deleteSubtree(NodeId top) {
     if (!tree.isLive(top)) {
-      return "the node has been deleted or merged since";
+      return NODE_ENDED;
     }
-    change.after.prefetchSubtree(top);
-    change.after.discardTruncatedListings();
-    tree.getSnapshot().prefetchSubtree(top);
-    tree.getSnapshot().discardTruncatedListings();
-    List<NodeId> subtree = new ArrayList<>(List.of(top));
-    for (int index = 0; index < subtree.size(); index++) {
-      NodeId node = subtree.get(index);
-      if (!isCreated(node) || !isUnchanged(node)) {
-        return "%s has been changed or added since".formatted(formatPath(node));
-      }
-      subtree.addAll(tree.listChildren(node));
+    List<NodeId> subtree = subtrees.listPresentNodes(top);
+    String obstacle = subtrees.findObstacleToDelete(subtree);
+    if (obstacle == null) {
+      appendOperation(
+          top, Operation.newBuilder().setDelete(Delete.newBuilder().setNode(top.toBytes())));
+      deletedNodes.addAll(subtree);
     }
-    Set<NodeId> targets = Set.copyOf(subtree);
-    for (NodeId node : subtree) {
-      for (NodeId child : change.after.listChildren(node)) {
-        if (isCreated(child) && !targets.contains(child) && !deletedNodes.contains(child)) {
-          return "%s has been deleted or moved since".formatted(formatPath(child));
-        }
-      }
-    }
-    for (NodeId source : tree.listReferenceSources(targets)) {
-      if (!targets.contains(source) && tree.isLive(source) && refersTo(source, targets)) {
-        return formatPath(source) + " refers to it";
-      }
-    }
-    appendOperation(
-        top, Operation.newBuilder().setDelete(Delete.newBuilder().setNode(top.toBytes())));
-    deletedNodes.addAll(subtree);
-    return null;
-  }
-
-  private boolean isUnchanged(NodeId node) {
-    Map<String, Value> written = change.after.getFields(node);
-    Map<String, Value> current = tree.readFields(node);
-    return new Slot(tree.getParent(node), tree.getName(node)).equals(change.after.findSlot(node))
-        && written.keySet().equals(current.keySet())
-        && written.entrySet().stream()
-            .allMatch(
-                field ->
-                    Values.areIdentical(
-                        field.getValue(), getValue(new Cell(node, field.getKey()))));
-  }
-
-  private boolean refersTo(NodeId source, Set<NodeId> targets) {
-    return tree.readFields(source).values().stream()
-        .anyMatch(
-            value ->
-                Values.isLiveReference(value)
-                    && targets.contains(NodeId.of(value.getReference().getNode())));
+    return obstacle;
   }
 
   /** Returns null if {@code value} is a live reference without a live target. */
@@ -406,10 +422,6 @@ final class RevertPlan {
     return copiesByNode.getOrDefault(node, node);
   }
 
-  private Value getValue(Cell cell) {
-    return Objects.requireNonNullElse(tree.findValue(cell.node(), cell.name()), Values.ABSENT);
-  }
-
   private boolean wasLive(NodeId node) {
     return NetChange.isLive(change.before, node);
   }
@@ -418,22 +430,36 @@ final class RevertPlan {
     return NetChange.isLive(change.after, node);
   }
 
-  private boolean isCreated(NodeId node) {
-    return change.nodes.contains(node) && !wasLive(node) && isLiveAfter(node);
-  }
-
   /** Returns the created node. {@code node} is null for an operation that creates one. */
   private @Nullable NodeId appendOperation(@Nullable NodeId node, Operation.Builder builder) {
     Operation operation = builder.build();
     boolean isListed = report.listsOperation();
     String previousPath = isListed && node != null ? formatPath(node) : "";
     NodeId createdNode = draft.appendWithPins(operation);
+    recordUnchangedFacts(operation, createdNode);
     String path =
         isListed && !operation.hasDelete()
             ? formatPath(Objects.requireNonNullElse(createdNode, node))
             : previousPath;
     report.addOperation(operation, createdNode, previousPath, path);
     return createdNode;
+  }
+
+  /** The guards of {@code operation} itself accept equal values, ended nodes and forwarding. */
+  private void recordUnchangedFacts(Operation operation, @Nullable NodeId createdNode) {
+    NodeFact reversed = NodeFacts.getReversedFact(operation, createdNode);
+    // Only an ensured node can have existed before under the ID of its copy.
+    if (createdNode != null
+        ? change.nodes.contains(createdNode)
+        : !copies.contains(NodeId.of(reversed.getNode()))) {
+      unchangedFacts.add(reversed);
+    }
+    if (createdNode != null) {
+      copies.add(createdNode);
+    }
+    OperationNodes.listRequiredNodes(operation).stream()
+        .filter(node -> !copies.contains(node) && !node.isRoot())
+        .forEach(node -> unchangedFacts.add(createFact(Kind.EXISTENCE, node)));
   }
 
   /** Returns the present path of {@code node}, or else the last one that the commit has seen. */

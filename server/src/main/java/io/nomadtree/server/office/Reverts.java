@@ -2,14 +2,16 @@ package io.nomadtree.server.office;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.nomadtree.core.NodeId;
+import io.nomadtree.core.Hex;
 import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.core.Resolutions;
 import io.nomadtree.core.TransactionIds;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.FindTransactionsRequest;
 import io.nomadtree.protocol.FindTransactionsResponse;
+import io.nomadtree.protocol.GuardFailure;
 import io.nomadtree.protocol.Metadata;
+import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.protocol.TransactionRecord;
 import io.nomadtree.protocol.Verdict;
@@ -18,13 +20,13 @@ import io.nomadtree.server.json.Arguments;
 import io.nomadtree.server.json.Json;
 import io.nomadtree.server.json.TransactionJson;
 import io.nomadtree.server.json.ValueJson;
+import io.nomadtree.server.proto.ErasureReport;
+import io.nomadtree.server.proto.StoredTransaction;
+import io.nomadtree.server.proto.Trial;
+import io.nomadtree.server.rpc.ClusterVersion;
 import io.nomadtree.server.rpc.Futures;
 import io.nomadtree.server.rules.RuleParser;
-import io.nomadtree.server.tree.Cell;
-import java.math.BigDecimal;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -51,26 +53,27 @@ final class Reverts {
   private final RevertIds ids;
   private final boolean isDryRun;
   private final boolean isPeriod;
-  private final long unrewrittenThrough;
+
+  /** The {@code plan} of the dry run that the request confirms, or empty. */
+  private final String confirmedPlan;
+
   private long operationCount;
   private long byteCount;
 
-  /** In a dry run, the tree with the page's earlier reverts. */
-  private @Nullable DraftTree dryRunTree;
-
-  /** What the reverts in the current plan's tree have added to each field. */
-  private final Map<Cell, BigDecimal> draftAdditions = new HashMap<>();
+  /** In a dry run, the base with the page's earlier reverts. */
+  private @Nullable RevertBase dryRunBase;
 
   private Reverts(ClusterAccess cluster, Arguments request, IdempotencyKeys keys) {
     this.cluster = cluster;
     ids = new RevertIds(cluster, keys);
     isDryRun = request.getFlag("dryRun");
-    unrewrittenThrough = ErasureRequests.findUnrewrittenThrough(cluster);
+    confirmedPlan = request.getText("plan", "");
     isPeriod = !request.hasValue("transaction");
   }
 
   static ObjectNode revertPage(ClusterAccess cluster, Arguments request, IdempotencyKeys keys) {
     cluster.checkAdministrator();
+    cluster.getClusterVersion().requireActive(ClusterVersion.RELEASE_0_5, "a revert");
     Reverts reverts = new Reverts(cluster, request, keys);
     return reverts.isPeriod ? reverts.revertPeriod(request) : reverts.revertTransaction(request);
   }
@@ -103,6 +106,9 @@ final class Reverts {
     if (request.getText("author", "").isEmpty() || !request.hasValue("from")) {
       throw Arguments.createMalformed("a revert needs \"transaction\", or \"author\" and \"from\"");
     }
+    if (!confirmedPlan.isEmpty()) {
+      throw Arguments.createMalformed("\"plan\" needs \"transaction\"");
+    }
     long from = cluster.getTimestamp(request, "from");
     long to = cluster.getTimestamp(request, "to");
     if (from > to) {
@@ -124,7 +130,12 @@ final class Reverts {
     while (index < page.getRecordsCount() && (index == 0 || !isPageFull(startNanos))) {
       TransactionRecord record = page.getRecords(index++);
       String label = record.getTransaction().getMetadata().getLabel();
-      if (isCommitted(record.getVerdict()) && request.getText("label", label).equals(label)) {
+      // The listing also has the work of others that this subject has retried.
+      String author =
+          record.getFirstAuthor().isEmpty() ? record.getAuthor() : record.getFirstAuthor();
+      if (isCommitted(record.getVerdict())
+          && author.equals(request.getText("author"))
+          && request.getText("label", label).equals(label)) {
         results.add(revertCommit(record));
       }
     }
@@ -155,41 +166,40 @@ final class Reverts {
       if (e.getCode() != ErrorCode.HISTORY_PRUNED && e.getCode() != ErrorCode.LIMIT_EXCEEDED) {
         throw e;
       }
-      dryRunTree = null;
+      if (dryRunBase != null) {
+        dryRunBase.discardDraft();
+      }
       return addFailure(result, e.getCode() + ": " + e.getMessage());
     }
   }
 
   private ObjectNode attemptRevert(TransactionRecord record, TransactionId id, ObjectNode result) {
-    String label = record.getTransaction().getMetadata().getLabel();
-    if (isPeriod && label.equals(LABEL)) {
+    if (isPeriod && ids.isRevertId(record.getTransaction().getId())) {
       return result
           .put("outcome", "unchanged")
           .put("message", "a revert is reverted only by its ID");
     }
-    // Read before the lookup, so that the plan does not meet another request's revert.
-    long timestamp = cluster.getLatestTimestamp();
-    if (cluster.findTransaction(id) != null) {
-      return result.put("outcome", "alreadyReverted").put("revert", TransactionIds.format(id));
-    }
-    if (record.getVerdict().getTimestamp() - 1 <= unrewrittenThrough) {
-      // The revert would copy erased values from the history into new work.
-      throw Futures.createUnavailable("an erasure has yet to rewrite the history; try again later");
-    }
-    NetChange change = new NetChange(cluster, record);
-    if (label.equals(ERASURE_LABEL) || change.nodes.contains(RuleParser.NODE)) {
-      return addFailure(result, "neither an erasure nor a change of the rules can be reverted");
-    }
     for (int attemptCount = 1; ; attemptCount++) {
-      if (dryRunTree == null) {
-        draftAdditions.clear();
+      // Read before the lookup, so that the plan does not meet another request's revert.
+      RevertBase base =
+          dryRunBase != null
+              ? dryRunBase
+              : new RevertBase(new SnapshotTree(cluster, cluster.getLatestTimestamp()));
+      StoredTransaction stored = cluster.findTransaction(id);
+      if (stored != null) {
+        cluster.getUploads().waitUntilApplied(stored);
+        return new RevertReport()
+            .addLists(result)
+            .put("outcome", "alreadyReverted")
+            .put("revert", TransactionIds.format(id));
       }
-      DraftTree tree =
-          dryRunTree != null ? dryRunTree : new DraftTree(new SnapshotTree(cluster, timestamp));
-      ServerDraft draft = new ServerDraft(cluster, id, tree);
-      RevertReport report = new RevertReport();
-      Map<NodeId, NodeId> copiesByOriginal =
-          new RevertPlan(change, draft, tree, draftAdditions, report).appendOperations();
+      NetChange change = loadChange(record);
+      if (isErasure(record) || change.nodes.contains(RuleParser.NODE)) {
+        return addFailure(result, "neither an erasure nor a change of the rules can be reverted");
+      }
+      ServerDraft draft = new ServerDraft(cluster, id, base.getTree());
+      RevertPlan plan = new RevertPlan(change, draft, base, ids);
+      RevertReport report = plan.appendOperations();
       report.addLists(result);
       operationCount += report.getOperationCount();
       byteCount += report.getListedBytes();
@@ -197,31 +207,30 @@ final class Reverts {
       if (report.getOperationCount() == 0) {
         return result.put("outcome", "unchanged");
       }
-      if (dryRunTree != null) {
-        // The server has not seen the earlier reverts, so it cannot judge this one.
-        return result.put("outcome", "reverted");
+      if (!confirmedPlan.isEmpty() && !confirmedPlan.equals(result.get("plan").textValue())) {
+        return result.put("outcome", "planChanged");
       }
       Metadata.Builder metadata =
           Metadata.newBuilder()
               .setLabel(LABEL)
-              .setNodeCopies(RevertIds.encodeCopies(copiesByOriginal))
+              .setNodeCopies(RevertIds.encodeCopies(plan.getCopiesByNode()))
               .setBusinessKey(result.get("transaction").textValue());
-      Verdict verdict =
-          cluster
-              .getUploads()
-              .uploadTrial(draft.getTransaction().setMetadata(metadata).build(), !isDryRun);
-      if (isCommitted(verdict)) {
-        dryRunTree = isDryRun ? tree : null;
+      Transaction revert = draft.getTransaction().setMetadata(metadata).build();
+      // The server has not seen the earlier reverts of a dry run, so it cannot judge this one.
+      Verdict verdict = base.hasRevert() ? null : uploadRevert(revert, plan);
+      if (verdict == null || isCommitted(verdict)) {
+        if (isDryRun) {
+          base.addRevert(revert);
+          dryRunBase = base;
+        }
         return result
             .put("outcome", "reverted")
             .put("revert", isDryRun ? null : TransactionIds.format(id));
       }
-      timestamp = cluster.getLatestTimestamp();
-      if (cluster.findTransaction(id) != null) {
-        // Another request has come first.
-        return attemptRevert(record, id, new RevertReport().addLists(result));
-      }
-      if (verdict.hasError() || attemptCount == MAX_ATTEMPT_COUNT) {
+      boolean isOutdated = verdict.getGuardFailure() != GuardFailure.GUARD_FAILURE_UNSPECIFIED;
+      // If another request has come first, the next attempt reports its revert.
+      if ((!isOutdated || attemptCount >= MAX_ATTEMPT_COUNT)
+          && cluster.findTransaction(id) == null) {
         return addFailure(
             result,
             verdict.hasError()
@@ -229,6 +238,35 @@ final class Reverts {
                 : "other commits keep refusing it with " + verdict.getGuardFailure());
       }
     }
+  }
+
+  /** Call it after the base is read, so that the upload is redacted for each later erasure. */
+  private NetChange loadChange(TransactionRecord record) {
+    if (record.getVerdict().getTimestamp() - 1 <= ErasureRequests.findUnrewrittenThrough(cluster)) {
+      // The revert would copy erased values from the history into new work.
+      throw Futures.createUnavailable("an erasure has yet to rewrite the history; try again later");
+    }
+    return new NetChange(cluster, record);
+  }
+
+  /** Any client can write the label and the key, but not in the name of the erasure's author. */
+  private boolean isErasure(TransactionRecord record) {
+    Metadata metadata = record.getTransaction().getMetadata();
+    return metadata.getLabel().equals(ERASURE_LABEL)
+        && ErasureRequests.listReports(cluster).stream()
+            .map(ErasureReport::getErasure)
+            .anyMatch(
+                erasure ->
+                    Hex.formatLong(erasure.getId()).equals(metadata.getBusinessKey())
+                        && erasure.getAuthor().equals(record.getAuthor()));
+  }
+
+  private Verdict uploadRevert(Transaction revert, RevertPlan plan) {
+    Trial.Builder trial =
+        Trial.newBuilder()
+            .setStoresCommit(!isDryRun)
+            .addAllUnchangedFacts(plan.getUnchangedFacts());
+    return cluster.getUploads().uploadTrial(revert, trial.build());
   }
 
   private static ObjectNode addFailure(ObjectNode result, String message) {

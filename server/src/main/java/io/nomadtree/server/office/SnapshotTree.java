@@ -15,7 +15,6 @@ import io.nomadtree.server.proto.ComparisonQuery;
 import io.nomadtree.server.proto.InspectionRequest;
 import io.nomadtree.server.proto.NodeChange;
 import io.nomadtree.server.rpc.ClusterVersion;
-import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -29,6 +28,7 @@ import java.util.SequencedSet;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,6 +42,9 @@ final class SnapshotTree {
 
   /** The position of a child. The name of an unnamed one is empty. */
   record Slot(NodeId parent, String name) {}
+
+  /** {@code cursor} is empty in the last page. */
+  private record ReferencePage(List<NodeId> sources, ByteString cursor) {}
 
   private final ClusterAccess cluster;
   private final long timestamp;
@@ -143,32 +146,52 @@ final class SnapshotTree {
   }
 
   /**
-   * Returns the nodes that have had a live reference to one of {@code targets}, and expects them.
-   * Past 10,000 for one batch of a shard, it returns only a part.
+   * Returns the nodes that have had a live reference to one of {@code targets}, some of them more
+   * than once. The stream reads them in pages, and expects the nodes of each.
    */
-  Set<NodeId> listReferenceSources(Collection<NodeId> targets) {
-    Set<NodeId> sources = new LinkedHashSet<>();
-    targets.stream()
+  Stream<NodeId> streamReferenceSources(Collection<NodeId> targets) {
+    return targets.stream()
         .gather(Gatherers.windowFixed(BATCH_SIZE))
-        .takeWhile(_ -> sources.size() < MAX_SUBTREE_NODE_COUNT)
-        .flatMap(batch -> queryReferences(batch).values().stream())
-        .forEach(
-            found -> found.getReferenceSourcesList().forEach(node -> sources.add(NodeId.of(node))));
-    expectNodes(sources);
-    return sources;
+        .flatMap(
+            batch ->
+                Stream.iterate(
+                    queryReferences(batch, ByteString.EMPTY),
+                    Objects::nonNull,
+                    page -> page.cursor.isEmpty() ? null : queryReferences(batch, page.cursor)))
+        .flatMap(page -> page.sources.stream());
   }
 
-  private Map<NodeId, NodeChange> queryReferences(List<NodeId> batch) {
-    return cluster
-        .getCalls()
-        .compareNodes(
-            batch,
-            shardTargets -> {
-              ComparisonQuery.Builder query =
-                  ComparisonQuery.newBuilder().setTo(timestamp).setOnlyReferenceSources(true);
-              shardTargets.forEach(target -> query.addNodes(target.toBytes()));
-              return query;
-            });
+  private ReferencePage queryReferences(List<NodeId> targets, ByteString cursor) {
+    Collection<NodeChange> answers =
+        cluster
+            .getCalls()
+            .callOwners(
+                targets,
+                target -> target,
+                shardTargets -> {
+                  ComparisonQuery.Builder query =
+                      ComparisonQuery.newBuilder()
+                          .setTo(timestamp)
+                          .setOnlyReferenceSources(true)
+                          .setAfterReferenceSource(cursor);
+                  shardTargets.forEach(target -> query.addNodes(target.toBytes()));
+                  return InspectionRequest.newBuilder().setComparison(query);
+                },
+                response -> response.getNodeChanges().getChangesList())
+            .values();
+    List<NodeId> sources =
+        answers.stream()
+            .flatMap(answer -> answer.getReferenceSourcesList().stream())
+            .map(NodeId::of)
+            .toList();
+    expectNodes(sources);
+    return new ReferencePage(
+        sources,
+        answers.stream()
+            .filter(NodeChange::getHasMoreReferenceSources)
+            .map(answer -> answer.getReferenceSourcesList().getLast())
+            .min(ByteString.unsignedLexicographicalComparator())
+            .orElse(ByteString.EMPTY));
   }
 
   /** Returns null if {@code node} is the root, or is not live. */
@@ -186,11 +209,6 @@ final class SnapshotTree {
 
   Value getValue(NodeId node, String field) {
     return loadNode(node) ? fields.getValue(node, field) : Values.ABSENT;
-  }
-
-  /** As {@link FieldCache#sumAdditions}. */
-  BigDecimal sumAdditions(NodeId node, String field, long from) {
-    return fields.sumAdditions(node, field, from);
   }
 
   List<NodeId> listChildren(NodeId node) {

@@ -322,7 +322,7 @@ final class ShardLeader {
 
   private static boolean isRead(ShardRequest request) {
     return switch (request.getInspection().getKindCase()) {
-      case FEED, HISTORY, COMPARISON, CHILDREN, CHANGES, SOURCES -> true;
+      case FEED, HISTORY, COMPARISON, WRITERS, CHILDREN, CHANGES, SOURCES -> true;
       default ->
           request.hasScan() || request.hasReadPage() || request.hasHeaders() || request.hasPath();
     };

@@ -5,6 +5,7 @@ import io.nomadtree.core.codec.DecodedOperation;
 import io.nomadtree.protocol.Operation;
 import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.protocol.Verdict;
+import io.nomadtree.server.proto.NodeFact;
 import io.nomadtree.server.shard.CommutingRuns;
 import io.nomadtree.server.tree.Writer;
 import java.util.ArrayList;
@@ -27,6 +28,7 @@ public final class Guards {
   private final CauseFinder causes;
   private final RedirectGuard redirects;
   private final DependencyFinder dependencies;
+  private final UnchangedFactGuard unchangedFacts;
 
   public Guards(
       TreeFacts tree, TreeEffects effects, Chain chain, AccessCheck access, CommutingRuns runs) {
@@ -51,6 +53,7 @@ public final class Guards {
     children = new ChildrenGuard(tree, chain, author, resolver);
     causes = new CauseFinder(tree, history, chain);
     redirects = new RedirectGuard(tree, chain, access);
+    unchangedFacts = new UnchangedFactGuard(tree, history, chain);
     dependencies = new DependencyFinder(tree, effects, chain, author, access);
   }
 
@@ -58,6 +61,16 @@ public final class Guards {
   public void beginTransaction() {
     endings.beginTransaction();
     redirects.beginTransaction();
+  }
+
+  /**
+   * Call it before the first operation of the chain's current transaction.
+   *
+   * @throws Failure if a commit above the base has written one of {@code facts}
+   * @throws MissingFact if the outcome needs another round
+   */
+  public void requireUnchanged(List<NodeFact> facts) {
+    MissingFact.forEach(facts, unchangedFacts::checkFact);
   }
 
   /**

@@ -35,7 +35,7 @@ final class OfficeScenario {
    * log's, would be woken from outside its simulation. It is no monitor, because a carrier of
    * virtual threads must hold none.
    */
-  private static final Lock RUN_LOCK = new ReentrantLock();
+  static final Lock RUN_LOCK = new ReentrantLock();
 
   private final Simulation simulation;
   private final Random random;

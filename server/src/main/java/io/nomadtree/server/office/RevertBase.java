@@ -1,0 +1,84 @@
+package io.nomadtree.server.office;
+
+import static io.nomadtree.server.office.NodeFacts.createFact;
+
+import io.nomadtree.core.NodeId;
+import io.nomadtree.core.Operations;
+import io.nomadtree.protocol.Operation;
+import io.nomadtree.protocol.Transaction;
+import io.nomadtree.protocol.TransactionId;
+import io.nomadtree.server.proto.NodeFact;
+import io.nomadtree.server.proto.NodeFact.Kind;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** A snapshot with the earlier reverts of a dry run on top. Not thread-safe. */
+final class RevertBase {
+  private final SnapshotTree snapshot;
+  private final List<Transaction> reverts = new ArrayList<>();
+  private final Map<NodeFact, Set<TransactionId>> revertsByFact = new HashMap<>();
+  private DraftTree tree;
+
+  RevertBase(SnapshotTree snapshot) {
+    this.snapshot = snapshot;
+    tree = new DraftTree(snapshot);
+  }
+
+  /** A plan applies its operations to the result. Then add its revert, or discard them. */
+  DraftTree getTree() {
+    return tree;
+  }
+
+  boolean hasRevert() {
+    return !reverts.isEmpty();
+  }
+
+  void addRevert(Transaction revert) {
+    reverts.add(revert);
+    forEachOperation(
+        revert,
+        (operation, createdNode) -> {
+          NodeFact fact = NodeFacts.getReversedFact(operation, createdNode);
+          List<Kind> kinds =
+              switch (fact.getKind()) {
+                case FIELD -> List.of(Kind.FIELD, Kind.COUNTER_ORIGIN);
+                case COUNTER_ORIGIN -> List.of(Kind.FIELD);
+                default -> List.of(fact.getKind());
+              };
+          kinds.forEach(
+              kind ->
+                  revertsByFact
+                      .computeIfAbsent(fact.toBuilder().setKind(kind).build(), _ -> new HashSet<>())
+                      .add(revert.getId()));
+        });
+  }
+
+  /** Removes the operations from the tree that belong to no added revert. */
+  void discardDraft() {
+    tree = new DraftTree(snapshot);
+    reverts.forEach(revert -> forEachOperation(revert, tree::applyOperation));
+  }
+
+  /** Returns a new set of the added reverts that write {@code fact}. */
+  Set<TransactionId> listWriters(NodeFact fact) {
+    Set<TransactionId> writers = new HashSet<>(revertsByFact.getOrDefault(fact, Set.of()));
+    writers.addAll(
+        revertsByFact.getOrDefault(
+            createFact(Kind.EXISTENCE, NodeId.of(fact.getNode())), Set.of()));
+    return writers;
+  }
+
+  private static void forEachOperation(
+      Transaction revert, BiConsumer<Operation, @Nullable NodeId> action) {
+    for (int index = 0; index < revert.getOperationsCount(); index++) {
+      Operation operation = revert.getOperations(index);
+      action.accept(operation, Operations.findCreatedNode(revert.getId(), index, operation));
+    }
+  }
+}
