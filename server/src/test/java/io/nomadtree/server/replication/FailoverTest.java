@@ -227,6 +227,30 @@ class FailoverTest {
     assertThat(leader.getLeaderTerm()).isEqualTo(term);
   }
 
+  /** The timeout of 400 ms counts from the last message, and not from the pause. */
+  @Test
+  void keepsALeaderThatIsSilentForAlmostTheTimeout() {
+    for (int idleMillis = 0; idleMillis <= 600; idleMillis += 10) {
+      Simulation paused = new Simulation(idleMillis);
+      SimulatedCluster group = new SimulatedCluster(paused, 3, 1, TINY_OPTIONS);
+      paused.runFor(5000);
+      long term = group.awaitLeader().getLeaderTerm();
+      group.commitEntries(1);
+      paused.runFor(idleMillis);
+
+      paused.getNode(1).pause();
+      long silentSinceMillis =
+          Math.min(
+              paused.getNetwork().getLastSendMillis(1, 2),
+              paused.getNetwork().getLastSendMillis(1, 3));
+      paused.runFor(silentSinceMillis + 390 - paused.getNowMillis());
+      paused.getNode(1).resume();
+      paused.runFor(2000);
+
+      assertThat(group.getReplica(1).getLeaderTerm()).as("after %d ms", idleMillis).isEqualTo(term);
+    }
+  }
+
   @Test
   void keepsALeaderWhoseSchedulerIsBusyForOverASecond() {
     long term = cluster.awaitLeader().getLeaderTerm();

@@ -34,6 +34,7 @@ public final class SimulatedNetwork {
 
   private final Simulation simulation;
   private final Set<Link> blockedLinks = new HashSet<>();
+  private final Map<Link, Long> lastSendMillisByLink = new HashMap<>();
   private final Map<Link, Integer> maxBytesByLink = new HashMap<>();
   private final Map<Connection, Long> lastArrivalMicros = new HashMap<>();
   private final Map<Channel, Long> messageCounts = new HashMap<>();
@@ -98,10 +99,15 @@ public final class SimulatedNetwork {
     return messageCounts.getOrDefault(channel, 0L);
   }
 
+  public long getLastSendMillis(int senderNodeId, int targetNodeId) {
+    return lastSendMillisByLink.getOrDefault(new Link(senderNodeId, targetNodeId), 0L);
+  }
+
   void send(int senderNodeId, int targetNodeId, Channel channel, ByteString message) {
     simulation.addToTrace(message.hashCode());
     messageCounts.merge(channel, 1L, Long::sum);
     Link link = new Link(senderNodeId, targetNodeId);
+    lastSendMillisByLink.put(link, simulation.getNowMillis());
     Random random = simulation.getRandom();
     if (targetNodeId > simulation.getNodes().size()
         || blockedLinks.contains(link)
