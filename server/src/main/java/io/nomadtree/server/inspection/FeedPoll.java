@@ -34,7 +34,12 @@ public final class FeedPoll {
   private final int maxCount;
   private final long waitMillis;
   private final long deadlineMillis;
+
+  /** The last page could reach {@code latest}, which the archive can keep below this. */
+  private long requested;
+
   private long latest;
+  private boolean isArchiveLate;
   private long noticedClock;
   private long lastPageMillis;
 
@@ -71,7 +76,7 @@ public final class FeedPoll {
 
   /** Yields true once a verdict can follow {@code position}, or false at the deadline. */
   public CompletableFuture<Boolean> awaitVerdict(long position) {
-    if (getNowMillis() >= deadlineMillis || hasMore(position)) {
+    if (getNowMillis() >= deadlineMillis || position < latest) {
       return CompletableFuture.completedFuture(getNowMillis() < deadlineMillis);
     }
     long pauseMillis = Math.max(0, lastPageMillis + MIN_INTERVAL_MILLIS - getNowMillis());
@@ -90,9 +95,27 @@ public final class FeedPoll {
     return guessLatest().thenCompose(timestamp -> readPage(position, timestamp));
   }
 
-  /** Returns whether the last page was cut off before what the feed could have delivered. */
-  public boolean hasMore(long position) {
-    return position < latest;
+  /**
+   * Yields false only if no verdict follows {@code position}, archived or not. It fails with {@code
+   * UNAVAILABLE} if only a late archive has kept the reader at {@code startPosition}.
+   */
+  public CompletableFuture<Boolean> hasMore(long startPosition, long position, boolean hasEvents) {
+    // The archive is always a little behind a waiting reader, whose events must not wait for proof.
+    if (position < latest || position >= requested || (waitMillis > 0 && hasEvents)) {
+      return CompletableFuture.completedFuture(position < requested);
+    }
+    return readVerdicts(position, requested, 1)
+        .thenApply(
+            withheld -> {
+              boolean hasMore =
+                  withheld.getTransactionsCount() > 0 || withheld.getThrough() < requested;
+              if (hasMore && isArchiveLate && position == startPosition) {
+                throw Futures.createUnavailable(
+                    "the feed withholds the next commits until the archive is known to have them;"
+                        + " see 'nomadtree cluster status'");
+              }
+              return hasMore;
+            });
   }
 
   private CompletableFuture<Long> guessLatest() {
@@ -106,19 +129,21 @@ public final class FeedPoll {
     return gate.limitFeed(required, timestamp, /* isUrgent= */ waitMillis == 0)
         .thenCompose(
             through -> {
+              requested = timestamp;
               latest = through;
+              isArchiveLate = through < required;
               lastPageMillis = getNowMillis();
-              FeedQuery query =
-                  FeedQuery.newBuilder()
-                      .setAfter(position)
-                      .setThrough(through)
-                      .setMaxCount(maxCount)
-                      .build();
-              return through <= position
-                  ? CompletableFuture.completedFuture(
-                      FeedPage.newBuilder().setAfter(position).setThrough(position).build())
-                  : reads.runBudgeted(calls -> FeedMerger.readPage(calls, subject, query));
+              return readVerdicts(position, through, maxCount);
             });
+  }
+
+  private CompletableFuture<FeedPage> readVerdicts(long after, long through, int count) {
+    FeedQuery query =
+        FeedQuery.newBuilder().setAfter(after).setThrough(through).setMaxCount(count).build();
+    return through <= after
+        ? CompletableFuture.completedFuture(
+            FeedPage.newBuilder().setAfter(after).setThrough(after).build())
+        : reads.runBudgeted(calls -> FeedMerger.readPage(calls, subject, query));
   }
 
   private long getAgeMillis(long position) {

@@ -57,7 +57,8 @@ public final class BackOffice {
         createEndpoint("GET /v1/diff", TreeDiff::readPage),
         createEndpoint(
             "GET /v1/feed",
-            (cluster, request) -> ChangeFeed.readPage(cluster, request, notices, archiveGate)),
+            (cluster, request) ->
+                ChangeFeed.readPage(cluster, request, notices, archiveGate, idempotencyKeys)),
         createEndpoint("GET /v1/query", IndexRequests::queryIndex),
         createEndpoint("GET /v1/indexes", (cluster, _) -> IndexRequests.listIndexes(cluster)),
         createGatedEndpoint("POST /v1/indexes/create", IndexRequests::createIndex),

@@ -65,7 +65,11 @@ final class ChangeFeed {
   }
 
   static ObjectNode readPage(
-      ClusterAccess cluster, Arguments request, Notices notices, ArchiveGate gate) {
+      ClusterAccess cluster,
+      Arguments request,
+      Notices notices,
+      ArchiveGate gate,
+      IdempotencyKeys keys) {
     ChangeFeed feed = new ChangeFeed(cluster, request);
     FeedPoll poll =
         new FeedPoll(
@@ -80,6 +84,9 @@ final class ChangeFeed {
     while (feed.events.eventCount() == 0 && ClusterAccess.await(poll.awaitVerdict(feed.position))) {
       feed.addEvents(ClusterAccess.await(poll.readNextPage(feed.position)));
     }
+    boolean hasMore =
+        ClusterAccess.await(
+            poll.hasMore(feed.start.timestamp(), feed.position, feed.events.eventCount() > 0));
     boolean wasReaderEmpty = feed.start.isReaderEmpty() || feed.start.timestamp() == 0;
     if (!wasReaderEmpty) {
       ErasedPaths.checkPath(cluster, feed.subtree, feed.start.timestamp());
@@ -95,7 +102,8 @@ final class ChangeFeed {
         .put(
             "cursor",
             new FeedCursor(epochs.getCurrent(), feed.position, isReaderEmpty).format(epochs))
-        .put("hasMore", poll.hasMore(feed.position))
+        .put("hasMore", hasMore)
+        .put("clusterId", keys.deriveClusterId(cluster))
         .put("epoch", Integer.toUnsignedString(epochs.getCurrent()));
     return reply.set("events", feed.events.toArray());
   }

@@ -11,6 +11,7 @@ import io.nomadtree.server.proto.InspectionResponse;
 import io.nomadtree.server.proto.StoredTransaction;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.HexFormat;
 import javax.crypto.Mac;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +32,11 @@ final class IdempotencyKeys {
     mac.update(
         ByteBuffer.allocate(Integer.BYTES).putInt(cluster.principal().subject().length()).flip());
     return createId(mac.doFinal(encodeKey(cluster, key)));
+  }
+
+  /** A restore keeps the secret, and so this ID. No input of {@link #deriveId} is as short. */
+  String deriveClusterId(ClusterAccess cluster) {
+    return HexFormat.of().formatHex(loadSecret(cluster).hmac.createMac().doFinal(), 0, Long.BYTES);
   }
 
   /**

@@ -3,6 +3,8 @@ package io.nomadtree.simulator.deterministic;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import io.nomadtree.core.Timestamps;
 import io.nomadtree.protocol.ArchiveStatus;
 import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.protocol.Verdict;
@@ -12,6 +14,8 @@ import io.nomadtree.server.inspection.FeedPoll;
 import io.nomadtree.server.proto.FeedPage;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which replies wait for the archive, and for how long in simulated time. */
 final class ArchiveGateScriptTest extends ArchiveTestBase {
@@ -128,6 +132,49 @@ final class ArchiveGateScriptTest extends ArchiveTestBase {
 
     assertThat(simulation.getNowMillis() - startMillis).isLessThan(100);
     assertThat(ShardedTestBase.listTimestamps(page)).containsExactly(archived);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3000})
+  void feedNeverEndsWhileItWithholdsACommit(int waitMillis) {
+    long position = commit(rep).getTimestamp();
+    commit(rep);
+    checker.awaitCaughtUp();
+    simulation.runFor(200);
+    store.setDown(true);
+    commit(rep);
+
+    JsonNode page = readFeed("from", Timestamps.format(position), waitMillis);
+    String cursor = page.get("cursor").textValue();
+
+    assertThat(page.get("events")).hasSize(1);
+    assertThat(page.get("hasMore").booleanValue()).isTrue();
+    assertThatThrownBy(() -> readFeed("cursor", cursor, waitMillis))
+        .hasMessageContaining("the feed withholds the next commits");
+
+    store.setDown(false);
+    checker.awaitCaughtUp();
+    JsonNode lastPage = readFeed("cursor", cursor, 0);
+
+    assertThat(lastPage.get("events")).hasSize(1);
+    assertThat(lastPage.get("hasMore").booleanValue()).isFalse();
+  }
+
+  @Test
+  void feedEndsWithoutTheArchiveIfItWithholdsNothing() {
+    long position = commit(rep).getTimestamp();
+    checker.awaitCaughtUp();
+    store.setDown(true);
+    simulation.runFor(10_000);
+
+    assertThat(readFeed("from", Timestamps.format(position), 0).get("hasMore").booleanValue())
+        .isFalse();
+  }
+
+  private JsonNode readFeed(String positionKey, String position, int waitMillis) {
+    String request =
+        "{\"%s\": \"%s\", \"waitMillis\": %d}".formatted(positionKey, position, waitMillis);
+    return simulation.await(cluster.getOffice(1).call("GET /v1/feed", request), 60_000);
   }
 
   private long limitFeed(long latest) {
