@@ -31,7 +31,7 @@ class FaultCheck:
         self.counts: collections.Counter[str] = collections.Counter()
         self.has_ended = threading.Event()
         self.mirror: subprocess.Popen | None = None
-        self.has_mirror_committed = False
+        self.mirror_log_offset = 0
         self.samples: list[Path] = []
 
     def report_violations(self, violations: list[str], context: str = "") -> None:
@@ -63,16 +63,18 @@ class FaultCheck:
 
     def restart_mirror(self) -> None:
         self.stop_mirror()
-        self.has_mirror_committed = False
         with (self.directory / "mirror.log").open("a") as log:
+            self.mirror_log_offset = log.tell()
             self.mirror = subprocess.Popen([self.options.command, *self.list_mirror_arguments(), "--follow", "--cluster", self.cluster.directory],
                                            stdout=log, stderr=log)
         self.counts["starts of the mirror"] += 1
 
     def stop_mirror(self) -> None:
-        """A mirror may exit if the cluster is down at its start."""
-        if self.mirror and self.mirror.poll() is not None and self.has_mirror_committed:
-            self.report_violations([f"the mirror exited by itself with code {self.mirror.returncode}"])
+        """A mirror may exit only with the error of a cluster that is down at its start, and with no output before it."""
+        if self.mirror and self.mirror.poll() is not None:
+            output = (self.directory / "mirror.log").read_bytes()[self.mirror_log_offset:].decode()
+            if self.mirror.returncode != 1 or not output.startswith("nomadtree: the cluster is unavailable at the start: "):
+                self.report_violations([f"the mirror exited by itself with code {self.mirror.returncode}: {output[-1000:]}"])
         if self.mirror:
             self.mirror.kill()
             self.mirror.wait()
@@ -128,7 +130,6 @@ class FaultCheck:
                     return
                 if self.mirror.poll() is not None:
                     self.restart_mirror()
-            self.has_mirror_committed = True
             self.has_ended.wait(3)
         self.record_sample()
         if len(self.samples) > self.options.sample_count:

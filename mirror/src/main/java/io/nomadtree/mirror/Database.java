@@ -19,8 +19,12 @@ final class Database implements AutoCloseable {
   /** Comparing bytes is several times as fast as comparing by a locale. */
   static final String ID_TYPE = "text COLLATE \"C\"";
 
-  /** Lost connections, rollbacks, exhausted resources, shutdowns, and a read-only standby. */
-  private static final List<String> TRANSIENT_STATES = List.of("08", "40", "53", "57", "25006");
+  /**
+   * Lost connections, rollbacks, exhausted resources, shutdowns, a read-only standby, and the
+   * timeouts of an idle transaction and of a lock.
+   */
+  private static final List<String> TRANSIENT_STATES =
+      List.of("08", "40", "53", "57", "25006", "25P03", "55P03");
 
   private final Connection connection;
   private final String schema;

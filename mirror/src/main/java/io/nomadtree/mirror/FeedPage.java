@@ -13,7 +13,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** What the mirror uses of one page of the feed. */
-record FeedPage(Position position, String epoch, List<Event> events) {
+record FeedPage(Position position, String clusterId, String epoch, List<Event> events) {
   record Position(String cursor, boolean hasMore) {}
 
   record Event(String timestamp, String time, List<Effect> effects) {}
@@ -41,6 +41,7 @@ record FeedPage(Position position, String epoch, List<Event> events) {
   static FeedPage parse(InputStream text, Consumer<Position> positionListener) throws IOException {
     String cursor = null;
     Boolean hasMore = null;
+    String clusterId = null;
     String epoch = null;
     List<Event> events = new ArrayList<>();
     try (JsonParser parser = Json.createParser(text)) {
@@ -49,6 +50,7 @@ record FeedPage(Position position, String epoch, List<Event> events) {
         switch (key) {
           case "cursor" -> cursor = parser.getText();
           case "hasMore" -> hasMore = parser.getBooleanValue();
+          case "clusterId" -> clusterId = parser.getText();
           case "epoch" -> epoch = parser.getText();
           case "events" -> {
             if (cursor != null && hasMore != null) {
@@ -65,7 +67,10 @@ record FeedPage(Position position, String epoch, List<Event> events) {
     if (cursor == null || hasMore == null || epoch == null) {
       throw new IOException("a page of the feed lacks cursor, hasMore or epoch");
     }
-    return new FeedPage(new Position(cursor, hasMore), epoch, events);
+    if (clusterId == null) {
+      throw new IOException("a page of the feed lacks clusterId; upgrade all nodes to 0.5.0");
+    }
+    return new FeedPage(new Position(cursor, hasMore), clusterId, epoch, events);
   }
 
   private static Event parseEvent(JsonParser parser) throws IOException {

@@ -1,6 +1,5 @@
 package io.nomadtree.mirror;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.core.TreePaths;
 import io.nomadtree.mirror.FeedPage.Event;
@@ -22,7 +21,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps SQL tables equal to a part of the tree, through the JSON API alone. Each SQL transaction
- * holds whole commits and the feed's cursor, so a mirror that is killed continues where it was.
+ * holds whole commits and the feed's cursor, so a mirror that is killed continues where it was. It
+ * first locks and compares that cursor and the cluster's ID, so no event applies twice.
  */
 public final class Mirror {
   private static final Duration RETRY_DELAY = Duration.ofMillis(500);
@@ -39,6 +39,11 @@ public final class Mirror {
     }
   }
 
+  /** Another mirror has committed since this one read the state. */
+  private static final class StaleStateException extends IOException {
+    private static final long serialVersionUID = 1;
+  }
+
   private final ClusterEndpoint cluster;
   private final Mapping mapping;
   private final DatabaseAddress address;
@@ -46,7 +51,14 @@ public final class Mirror {
   private final Consumer<String> log;
   private final String topPath;
   private final Set<String> reportedColumns = new HashSet<>();
-  private boolean needsCopy;
+
+  /** Whether the operator has asked for a new snapshot, of any cluster and with any mapping. */
+  private boolean replacesTables;
+
+  /** The state of the tables when they were found to need a new snapshot. */
+  private Schema.@Nullable State staleState;
+
+  private Schema.@Nullable State state;
   private boolean hasReachedDatabase;
   private boolean hasReachedCluster;
 
@@ -75,11 +87,11 @@ public final class Mirror {
    * @param replacesTables whether to copy a snapshot even if the tables could continue
    */
   public void run(boolean replacesTables) throws IOException, SQLException, InterruptedException {
-    needsCopy = replacesTables;
+    this.replacesTables = replacesTables;
     while (true) {
       try (Database database = new Database(address)) {
         hasReachedDatabase = true;
-        runSession(database, replacesTables);
+        runSession(database);
         return;
       } catch (SQLException e) {
         if (!isFollowing || !hasReachedDatabase || !Database.isTransient(e)) {
@@ -87,9 +99,12 @@ public final class Mirror {
         }
         reportProblem("reconnecting to PostgreSQL: " + Failures.describe(e));
         Thread.sleep(RETRY_DELAY);
+      } catch (StaleStateException _) {
+        reportProblem("another mirror has written schema " + address.getSchema());
+        Thread.sleep(RETRY_DELAY);
       } catch (StaleTablesException e) {
         reportProblem(String.valueOf(e.getMessage()));
-        needsCopy = true;
+        staleState = state;
       } catch (NomadtreeException e) {
         if (e.getCode() != ErrorCode.CURSOR_INVALID && e.getCode() != ErrorCode.HISTORY_PRUNED) {
           throw e;
@@ -98,50 +113,53 @@ public final class Mirror {
             e.getCode() == ErrorCode.CURSOR_INVALID
                 ? "a restore of the cluster has lost commits that the tables can have"
                 : "the cluster no longer has the history that the tables need");
-        needsCopy = true;
+        staleState = state;
         Thread.sleep(RETRY_DELAY);
       }
     }
   }
 
-  private void runSession(Database database, boolean mayReplaceMapping)
+  private void runSession(Database database)
       throws IOException, SQLException, InterruptedException {
+    JsonClient client = createClient();
     Schema schema = new Schema(database);
-    while (!schema.tryLock()) {
+    while (schema.hasOtherWriter()) {
       reportProblem("waiting for the other mirror that writes schema " + database.getSchema());
       Thread.sleep(RETRY_DELAY);
     }
-    Schema.State state = schema.loadState();
-    if (state != null
-        && !state.mappingDocument().equals(mapping.getDocument())
-        && !(mayReplaceMapping && needsCopy)) {
-      throw new IOException(
-          "schema %s was copied with another mapping; use --recopy to replace its tables"
-              .formatted(database.getSchema()));
+    FeedPage latestPage = readFeedPage(client, "latest");
+    Schema.State stored = schema.lockState();
+    state = stored;
+    if (stored != null && !replacesTables) {
+      checkSameSource(schema, client, stored, latestPage);
     }
-    JsonClient client = createClient();
+    if (stored != null && stored.clusterId() == null) {
+      schema.upgradeStateTable();
+    }
     Changes changes =
         new Changes(mapping, new RowWriter(database, mapping, this::reportUnconvertedValue));
     SubtreeCopier copier = new SubtreeCopier(client, mapping, changes);
     EventApplier applier = new EventApplier(mapping, changes, copier);
-    if (state == null || needsCopy) {
+    if (stored == null || replacesTables || stored.equals(staleState)) {
       log.accept("copying a snapshot of " + topPath);
-      schema.resetTables(mapping, state);
-      copySnapshot(schema, client, copier, applier);
-      state = Objects.requireNonNull(schema.loadState());
+      schema.resetTables(mapping, stored);
+      String timestamp = copier.copySubtree(topPath, mapping.getTopNames(), "latest");
+      // Only a page of the feed has a cursor.
+      List<FeedPage> batch = List.of(readFeedPage(client, timestamp));
+      commitBatch(schema, applier, batch, timestamp, latestPage.clusterId(), latestPage.epoch());
+      replacesTables = false;
+      staleState = null;
+      log.accept("copied the snapshot at timestamp " + timestamp);
     } else {
-      checkSameCluster(schema, client, state);
+      database.commit();
+      staleState = null;
     }
-    database.commit();
-    try (FeedPages pages = new FeedPages(createClient(), topPath, state.cursor(), isFollowing)) {
-      followFeed(schema, pages, applier, state);
-    }
+    followFeed(schema, applier, latestPage.clusterId());
   }
 
   private JsonClient createClient() throws IOException, InterruptedException {
     JsonClient client = new JsonClient(cluster);
-    if (!hasReachedCluster
-        && client.get("/v1/nodes", Map.of("node", topPath, "depth", 0)).get("nodes").isEmpty()) {
+    if (!hasReachedCluster && !hasTopNode(client)) {
       log.accept(topPath + " does not exist, so the tables are empty until it does");
     }
     hasReachedCluster = true;
@@ -151,97 +169,116 @@ public final class Mirror {
     return client;
   }
 
-  private void copySnapshot(
-      Schema schema, JsonClient client, SubtreeCopier copier, EventApplier applier)
-      throws IOException, SQLException, InterruptedException {
-    schema.saveEpoch(readTopNode(client).get("epoch").textValue());
-    String timestamp = copier.copySubtree(topPath, mapping.getTopNames(), "latest");
-    // Only a page of the feed has a cursor.
-    FeedPage page =
-        client.get(
-            "/v1/feed",
-            Map.of("from", timestamp, "path", topPath, "limit", 1),
-            input -> FeedPage.parse(input, _ -> {}));
-    commitBatch(schema, applier, page, applyPage(page, applier, null), timestamp);
-    needsCopy = false;
-    log.accept("copied the snapshot at timestamp " + timestamp);
-  }
-
-  /** A cursor names no cluster, so another cluster would accept it. */
-  private void checkSameCluster(Schema schema, JsonClient client, Schema.State state)
-      throws IOException, SQLException, InterruptedException {
-    client.get("/v1/feed", Map.of("cursor", state.cursor(), "path", topPath, "limit", 1));
-    for (String id : schema.listSampleIds(mapping)) {
-      try {
-        Map<String, Object> query = Map.of("node", id, "at", state.timestamp(), "depth", 0);
-        if (client.get("/v1/nodes", query).get("nodes").isEmpty()) {
-          throw new IOException(
-              "this cluster lacks the mirrored node %s; use --recopy if it is the right one"
-                  .formatted(id));
-        }
-      } catch (NomadtreeException e) {
-        // The last event can be older than the cursor, and pruned.
-        if (e.getCode() != ErrorCode.HISTORY_PRUNED) {
-          throw e;
-        }
+  private boolean hasTopNode(JsonClient client) throws IOException, InterruptedException {
+    try {
+      return !client.get("/v1/nodes", Map.of("node", topPath, "depth", 0)).get("nodes").isEmpty();
+    } catch (IOException | NomadtreeException e) {
+      if (e instanceof NomadtreeException error && !error.isTransient()) {
+        throw e;
       }
+      throw new IOException("the cluster is unavailable at the start: " + Failures.describe(e), e);
     }
   }
 
-  private void followFeed(Schema schema, FeedPages pages, EventApplier applier, Schema.State state)
+  private FeedPage readFeedPage(JsonClient client, String from)
+      throws IOException, InterruptedException {
+    return client.get(
+        "/v1/feed",
+        Map.of("from", from, "path", topPath, "limit", 1),
+        input -> FeedPage.parse(input, _ -> {}));
+  }
+
+  private void checkSameSource(
+      Schema schema, JsonClient client, Schema.State stored, FeedPage latestPage)
       throws IOException, SQLException, InterruptedException {
-    String timestamp = state.timestamp();
-    FeedPage page;
-    do {
-      List<FeedPage> batch = new ArrayList<>();
+    if (!stored.mappingDocument().equals(mapping.getDocument())) {
+      throw new IOException(
+          "schema %s was copied with another mapping; use --recopy to replace its tables"
+              .formatted(address.getSchema()));
+    }
+    if (stored.clusterId() != null) {
+      checkClusterId(stored.clusterId(), latestPage);
+      return;
+    }
+    // Release 0.4.0 has stored no ID, so the rows must show the cluster.
+    List<String> sampleIds = schema.listSampleIds(mapping);
+    for (String id : sampleIds) {
+      if (!client.get("/v1/nodes", Map.of("node", id, "depth", 0)).get("nodes").isEmpty()) {
+        return;
+      }
+    }
+    if (!sampleIds.isEmpty()) {
+      throw new IOException(
+          "this cluster lacks the mirrored nodes %s; use --recopy if it is the right one"
+              .formatted(sampleIds));
+    }
+  }
+
+  private static void checkClusterId(String expectedId, FeedPage page) throws IOException {
+    if (!page.clusterId().equals(expectedId)) {
+      throw new IOException(
+          "the tables mirror cluster %s, but this is cluster %s; use --recopy if it is the right one"
+              .formatted(expectedId, page.clusterId()));
+    }
+  }
+
+  private void followFeed(Schema schema, EventApplier applier, String clusterId)
+      throws IOException, SQLException, InterruptedException {
+    String cursor = Objects.requireNonNull(state).cursor();
+    try (FeedPages pages = new FeedPages(createClient(), topPath, cursor, isFollowing)) {
+      List<FeedPage> batch;
       do {
-        page = pages.takePage();
-        batch.add(page);
-      } while (batch.size() < MAX_PAGES_PER_TRANSACTION && pages.hasQueuedPage());
-      // An erasure that a restore has repeated has no event.
-      if (!page.epoch().equals(state.epoch())) {
-        throw new StaleTablesException("a restore of the cluster can have repeated an erasure");
-      }
-      Event lastEvent = null;
-      for (FeedPage each : batch) {
-        lastEvent = applyPage(each, applier, lastEvent);
-      }
-      timestamp = commitBatch(schema, applier, page, lastEvent, timestamp);
-    } while (isFollowing || page.position().hasMore());
-  }
-
-  private JsonNode readTopNode(JsonClient client) throws IOException, InterruptedException {
-    return client.get("/v1/nodes", Map.of("node", topPath, "at", "latest", "depth", 0));
-  }
-
-  /** Returns the last event of {@code page}, or else {@code lastEvent}. */
-  private static @Nullable Event applyPage(
-      FeedPage page, EventApplier applier, @Nullable Event lastEvent)
-      throws IOException, SQLException {
-    for (Event event : page.events()) {
-      applier.applyEvent(event);
-      lastEvent = event;
+        batch = new ArrayList<>();
+        do {
+          batch.add(pages.takePage());
+        } while (batch.size() < MAX_PAGES_PER_TRANSACTION && pages.hasQueuedPage());
+        Schema.State expected = Objects.requireNonNull(state);
+        if (!expected.equals(schema.lockState())) {
+          throw new StaleStateException();
+        }
+        commitBatch(schema, applier, batch, expected.timestamp(), clusterId, expected.epoch());
+      } while (isFollowing || batch.getLast().position().hasMore());
     }
-    return lastEvent;
   }
 
-  /** Returns the timestamp at which the tables now equal the tree. */
-  private String commitBatch(
+  /**
+   * Applies {@code batch} to rows that equal the tree of that cluster and epoch at {@code start}.
+   */
+  private void commitBatch(
       Schema schema,
       EventApplier applier,
-      FeedPage lastPage,
-      @Nullable Event lastEvent,
-      String previousTimestamp)
+      List<FeedPage> batch,
+      String start,
+      String clusterId,
+      String epoch)
       throws IOException, SQLException, InterruptedException {
-    String timestamp = lastEvent == null ? previousTimestamp : lastEvent.timestamp();
+    Event lastEvent = null;
+    for (FeedPage page : batch) {
+      checkClusterId(clusterId, page);
+      // An erasure that a restore has repeated has no event.
+      if (!page.epoch().equals(epoch)) {
+        throw new StaleTablesException("a restore of the cluster can have repeated an erasure");
+      }
+      for (Event event : page.events()) {
+        applier.applyEvent(event);
+        lastEvent = event;
+      }
+    }
+    String timestamp = lastEvent == null ? start : lastEvent.timestamp();
     applier.finishBatch(timestamp);
-    schema.commitState(
-        lastPage.position().cursor(), timestamp, lastEvent == null ? null : lastEvent.time());
-    if (!lastProblem.isEmpty() && !needsCopy) {
+    Schema.State next =
+        new Schema.State(
+            mapping.getDocument(),
+            batch.getLast().position().cursor(),
+            timestamp,
+            clusterId,
+            epoch);
+    schema.commitState(next, lastEvent == null ? null : lastEvent.time());
+    state = next;
+    if (!lastProblem.isEmpty() && staleState == null) {
       log.accept("following the feed again");
     }
     lastProblem = "";
-    return timestamp;
   }
 
   private void reportProblem(String problem) {

@@ -16,60 +16,89 @@ import org.jspecify.annotations.Nullable;
 record Schema(Database database) {
   private static final int SAMPLE_NODE_COUNT = 5;
 
+  /** A following mirror renews its state every 15 s. */
+  private static final int TAKEOVER_SECONDS = 60;
+
   /**
    * The rows equal the tree at {@code timestamp}, and the feed continues at {@code cursor}.
    *
+   * @param clusterId null if release 0.4.0 has copied the snapshot, until this one has written
    * @param epoch that of the cluster when the snapshot was copied
    */
-  record State(String mappingDocument, String cursor, String timestamp, String epoch) {}
+  record State(
+      String mappingDocument,
+      String cursor,
+      String timestamp,
+      @Nullable String clusterId,
+      String epoch) {}
 
-  /** Takes the lock of the schema until the connection ends. Returns false if another has it. */
-  boolean tryLock() throws SQLException {
-    // The server must notice a mirror whose machine has failed, or it would keep the lock for
-    // hours.
-    database.execute("SET tcp_keepalives_idle = 10; SET tcp_keepalives_interval = 5");
-    // All statements go by keys, but the statistics of a table that grows quickly are outdated.
-    database.execute("SET tcp_keepalives_count = 4; SET enable_seqscan = off; SET jit = off");
-    boolean isLocked =
-        database.evaluateCondition(
-            "pg_try_advisory_lock(hashtext('%s'))".formatted(getStateTable()));
+  /**
+   * Returns whether another mirror keeps the tables current. That only saves work: a pooler can
+   * give this lock to two mirrors, or keep it for one that has ended.
+   */
+  boolean hasOtherWriter() throws SQLException {
+    // The server must notice a mirror whose machine has failed, or its transaction stays for hours.
+    database.execute(
+        "SET tcp_keepalives_idle = 10; SET tcp_keepalives_interval = 5; SET tcp_keepalives_count = 4");
+    boolean hasWriter =
+        !database.evaluateCondition(
+                "pg_try_advisory_lock(hashtext('%s'))".formatted(getStateTable()))
+            && hasStateTable()
+            && database.evaluateCondition(
+                "updated_at > clock_timestamp() - interval '%d s' FROM %s"
+                    .formatted(TAKEOVER_SECONDS, getStateTable()));
     database.commit();
-    return isLocked;
+    return hasWriter;
   }
 
-  /** Returns null before the first copy has committed. */
-  @Nullable State loadState() throws SQLException {
-    if (!database.evaluateCondition("to_regclass('%s') IS NOT NULL".formatted(getStateTable()))) {
+  /**
+   * Begins a transaction that excludes those of all other mirrors, and returns the state in it.
+   * That is null before the first copy has committed.
+   */
+  @Nullable State lockState() throws SQLException {
+    database.execute(
+        // A later snapshot than that of the first statement must show the former holder's commit.
+        "SET TRANSACTION ISOLATION LEVEL READ COMMITTED;"
+            // All statements go by keys, but the statistics of a growing table are outdated.
+            + " SET LOCAL enable_seqscan = off; SET LOCAL jit = off;"
+            + " SELECT pg_advisory_xact_lock(hashtext('%s'), 0)".formatted(getStateTable()));
+    if (!hasStateTable()) {
       return null;
     }
+    // Release 0.4.0 has created the table without cluster_id.
+    String query =
+        "SELECT mapping, cursor, timestamp, to_json(state) ->> 'cluster_id', epoch FROM %s state";
     @Nullable String[] cells =
-        database
-            .queryRows(
-                "SELECT mapping, cursor, timestamp, epoch FROM " + getStateTable(), List.of())
-            .getFirst();
+        database.queryRows(query.formatted(getStateTable()), List.of()).getFirst();
     return new State(
         Objects.requireNonNull(cells[0]),
         Objects.requireNonNull(cells[1]),
         Objects.requireNonNull(cells[2]),
-        Objects.requireNonNull(cells[3]));
+        cells[3],
+        Objects.requireNonNull(cells[4]));
   }
 
-  void saveEpoch(String epoch) throws SQLException {
-    database.execute(
-        "UPDATE %s SET epoch = (SELECT unnest(?))".formatted(getStateTable()),
-        List.of(List.of(epoch)));
+  private boolean hasStateTable() throws SQLException {
+    return database.evaluateCondition("to_regclass('%s') IS NOT NULL".formatted(getStateTable()));
+  }
+
+  /** Gives the state table of release 0.4.0 today's columns. */
+  void upgradeStateTable() throws SQLException {
+    database.execute("ALTER TABLE %s ADD IF NOT EXISTS cluster_id text".formatted(getStateTable()));
   }
 
   /** Commits the transaction. {@code commitTime} is null if it has applied no event. */
-  void commitState(String cursor, String timestamp, @Nullable String commitTime)
-      throws SQLException {
+  void commitState(State state, @Nullable String commitTime) throws SQLException {
     database.execute(
         """
-        UPDATE %s SET cursor = a[1], timestamp = a[2], updated_at = clock_timestamp(),
-          last_commit_at = coalesce(a[3]::timestamptz, last_commit_at) FROM (SELECT ?) source (a)
+        UPDATE %s SET cursor = a[1], timestamp = a[2], cluster_id = a[3], epoch = a[4],
+          updated_at = clock_timestamp(), last_commit_at = coalesce(a[5]::timestamptz, last_commit_at)
+        FROM (SELECT ?) source (a)
         """
             .formatted(getStateTable()),
-        List.of(Arrays.<@Nullable String>asList(cursor, timestamp, commitTime)));
+        List.of(
+            Arrays.<@Nullable String>asList(
+                state.cursor, state.timestamp, state.clusterId, state.epoch, commitTime)));
     database.commit();
   }
 
@@ -102,7 +131,7 @@ record Schema(Database database) {
     database.execute(
         """
         CREATE TABLE %s (mapping text NOT NULL, cursor text, timestamp text, epoch text,
-          last_commit_at timestamptz, updated_at timestamptz)
+          last_commit_at timestamptz, updated_at timestamptz, cluster_id text)
         """
             .formatted(getStateTable()));
     database.execute(

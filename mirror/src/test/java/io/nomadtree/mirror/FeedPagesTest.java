@@ -58,7 +58,7 @@ class FeedPagesTest {
   private String createReply(int position) {
     return isFirstReply.getAndSet(false)
         ? "{\"cursor\":\"3\",\"hasMore\":true,\"events\":[{\"timestamp\":\"1\"},{"
-        : "{\"cursor\":\"%d\",\"hasMore\":%b,\"epoch\":\"1\",\"events\":[{\"timestamp\":\"%1$d\"}]}"
+        : "{\"cursor\":\"%d\",\"hasMore\":%b,\"clusterId\":\"1\",\"epoch\":\"1\",\"events\":[{\"timestamp\":\"%1$d\"}]}"
             .formatted(position + 1, position + 1 < LAST_POSITION);
   }
 }

@@ -181,6 +181,56 @@ class MirrorTest {
   }
 
   @Test
+  void appliesNothingTwiceAfterAnotherMirrorHasTakenOver() throws Exception {
+    Path mapping = writeMapping(WHOLE_TREE);
+    commit(tx -> tx.insert(NodeId.ROOT, "acme", Map.of("count", 0)));
+    Process paused = startMirror(mapping);
+    waitUntilMirrored();
+    waitUntil(
+        () -> {
+          sendSignal("CONT", paused);
+          sendSignal("STOP", paused);
+          return postgres
+              .queryRows(
+                  "SELECT state FROM pg_stat_activity WHERE application_name = 'nomadtree mirror'")
+              .equals(List.of("idle"));
+        });
+    postgres.queryRows("UPDATE nomadtree.nomadtree_mirror SET updated_at = '2000-01-01'");
+    commit(tx -> tx.add(tx.resolve("/acme"), "count", 100));
+    runMirror(mapping).assertSuccess();
+
+    sendSignal("CONT", paused);
+    waitUntilMirrored();
+
+    assertThat(postgres.queryRows("SELECT count FROM nomadtree.every WHERE node_name = 'acme'"))
+        .containsExactly("100");
+  }
+
+  private static void sendSignal(String name, Process process) throws Exception {
+    String command = "kill -%s %d".formatted(name, process.pid());
+    assertThat(new ProcessBuilder("sh", "-c", command).start().waitFor()).isZero();
+  }
+
+  @Test
+  void continuesTheTablesOfTheFormerRelease() throws Exception {
+    Path mapping = writeMapping(WHOLE_TREE);
+    commit(tx -> tx.insert(NodeId.ROOT, "acme", Map.of("count", 1)));
+    runMirror(mapping).assertSuccess();
+    postgres.queryRows("ALTER TABLE nomadtree.nomadtree_mirror DROP cluster_id");
+    commit(tx -> tx.add(tx.resolve("/acme"), "count", 1));
+
+    assertThat(runMirror(mapping).assertSuccess()).doesNotContain("copying a snapshot");
+
+    assertTablesEqualTree();
+    assertThat(postgres.queryRows("SELECT cluster_id FROM nomadtree.nomadtree_mirror"))
+        .containsExactly(
+            new JsonClient(cluster.getEndpoint())
+                .get("/v1/feed", Map.of())
+                .get("clusterId")
+                .asText());
+  }
+
+  @Test
   void copiesAgainAfterARestoreHasLostCommits() throws Exception {
     Path mapping = writeMapping(WHOLE_TREE);
     commit(tx -> tx.insert(NodeId.ROOT, "kept", Map.of("count", 1)));
@@ -290,7 +340,12 @@ class MirrorTest {
     office = openDevice();
     commit(tx -> tx.insert(NodeId.ROOT, "second", Map.of()));
 
-    runMirror(mapping).assertFailure(1, "lacks the mirrored node");
+    runMirror(mapping).assertFailure(1, "but this is cluster");
+    // The cursor of a restored cluster would otherwise start a new copy.
+    postgres.queryRows("UPDATE nomadtree.nomadtree_mirror SET cursor = 'f' || substr(cursor, 2)");
+    runMirror(mapping).assertFailure(1, "but this is cluster");
+    postgres.queryRows("ALTER TABLE nomadtree.nomadtree_mirror DROP cluster_id");
+    runMirror(mapping).assertFailure(1, "lacks the mirrored nodes");
     runMirror(mapping, "--recopy").assertSuccess();
 
     assertThat(postgres.queryRows("SELECT node_name FROM nomadtree.every"))
