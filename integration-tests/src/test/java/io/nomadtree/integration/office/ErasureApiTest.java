@@ -134,6 +134,53 @@ class ErasureApiTest extends OfficeTestBase {
     admin.deleteConsumer(testName);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"~/west/duplicate", "~/west/acme/orders/shared"})
+  void feedKeepsTheStepsOfAMerge(String erasedPath) throws Exception {
+    admin.commit(formatInsert("~/west", "duplicate", "{}"));
+    for (String account : List.of("~/west/acme", "~/west/duplicate")) {
+      admin.commit(formatInsert(account, "orders", "{}"));
+      admin.commit(formatInsert(account + "/orders", "shared", "{}"));
+    }
+    admin.commit(formatInsert("~/west/duplicate/orders", "4712", "{}"));
+    admin.commit("{'op':'ensure','parent':'~/west/duplicate','name':'credit'}");
+    admin.commit(formatSet("~/west/duplicate/credit", "limit", "900"));
+    admin.commit(formatSet("~/west/duplicate/credit", "used", "5"));
+    String erased = admin.getId(erasedPath);
+    admin.transact(
+        testName,
+        "{'op':'merge','node':'~/west/duplicate','into':'~/west/acme','withChildren':true},"
+            + "{'op':'add','node':'~/west/acme/credit','field':'used','delta':1}");
+    List<String> expected = listMergeEffects();
+    String credit = admin.getId("~/west/acme/credit");
+    assertThat(expected)
+        .contains("move " + admin.getId("~/west/acme/orders/4712"), "set " + credit + " limit 900");
+
+    waitUntilRewritten(admin.post(CREATE, "{'node':'%s','reason':'T-1'}", erased));
+
+    if (erasedPath.endsWith("duplicate")) {
+      // No snapshot has the copied value that the addition changed.
+      assertThat(expected.remove("set " + credit + " used 5")).isTrue();
+      expected.add("set " + credit + " used 6");
+    }
+    assertThat(listMergeEffects())
+        .containsExactlyInAnyOrderElementsOf(expected)
+        .endsWith(expected.getLast());
+  }
+
+  private List<String> listMergeEffects() {
+    JsonNode event =
+        admin
+            .get("/v1/feed?from=%s&path=~", start)
+            .get("events")
+            .valueStream()
+            .filter(each -> each.findValuesAsText("op").contains("merge"))
+            .findFirst()
+            .orElseThrow();
+    return new ArrayList<>(
+        admin.summarize(event.get("effects"), "/op", "/node", "/field", "/value"));
+  }
+
   private void waitUntilRewritten(JsonNode erasure) throws Exception {
     waitUntil(
         () ->

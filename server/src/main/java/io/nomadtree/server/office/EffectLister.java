@@ -146,26 +146,9 @@ final class EffectLister {
         .anyMatch(operation -> operation.getMerge().getWithChildren());
   }
 
-  /**
-   * As {@link #listEffects}, with the steps of each {@code mergeWithChildren} before it. A commit
-   * stores none of them, so they are planned again on the snapshot directly before it.
-   */
+  /** As {@link #listEffects}, with the steps of each {@code mergeWithChildren} before it. */
   static List<Effect> listExpandedEffects(ClusterAccess cluster, TransactionRecord record) {
-    SnapshotTree snapshot = new SnapshotTree(cluster, record.getVerdict().getTimestamp() - 1);
-    DraftTree tree = new DraftTree(snapshot);
-    List<Effect> effects = listEffects(record);
-    effects.forEach(
-        effect -> snapshot.expectNodes(OperationNodes.listRequiredNodes(effect.operation)));
-    List<Effect> expanded = new ArrayList<>();
-    for (Effect effect : effects) {
-      if (effect.operation.getMerge().getWithChildren()) {
-        for (AppliedOperation step : MergeExpansion.listSteps(tree, effect.operation.getMerge())) {
-          expanded.add(new Effect(effect.index, step.operation(), step.createdNode(), false));
-        }
-      }
-      expanded.add(effect);
-      tree.applyOperation(effect.operation, effect.createdNode);
-    }
-    return expanded;
+    return new CommittedMerges(cluster, record.getVerdict().getTimestamp(), listEffects(record))
+        .expandEffects();
   }
 }

@@ -8,10 +8,13 @@ import io.nomadtree.protocol.Merge;
 import io.nomadtree.protocol.Move;
 import io.nomadtree.protocol.Operation;
 import io.nomadtree.protocol.SetField;
+import io.nomadtree.protocol.Value;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Expresses the {@link MergePlan} of a {@code mergeWithChildren} as plain operations. */
@@ -28,11 +31,17 @@ final class MergeExpansion {
     if (!tree.isLive(node) || !tree.isLive(into) || tree.isWithin(into, node)) {
       return List.of();
     }
-    MergePlan plan = MergePlan.create(tree, node, into);
+    return listSteps(
+        tree, MergePlan.create(tree, node, into), copy -> tree.getFields(copy.source()));
+  }
+
+  /** {@code fieldReader} returns the fields that a copy gets. */
+  static List<AppliedOperation> listSteps(
+      DraftTree tree, MergePlan plan, Function<MergePlan.Pair, Map<String, Value>> fieldReader) {
     List<AppliedOperation> steps = new ArrayList<>();
     plan.pairs().stream()
         .filter(MergePlan.Pair::isCopy)
-        .forEach(copy -> addCopy(tree, copy, steps));
+        .forEach(copy -> addCopy(tree, copy, fieldReader.apply(copy), steps));
 
     plan.moves().stream()
         .sorted(Comparator.comparing(MergePlan.ChildMove::child))
@@ -51,13 +60,17 @@ final class MergeExpansion {
     return steps;
   }
 
-  private static void addCopy(DraftTree tree, MergePlan.Pair copy, List<AppliedOperation> steps) {
+  private static void addCopy(
+      DraftTree tree,
+      MergePlan.Pair copy,
+      Map<String, Value> fields,
+      List<AppliedOperation> steps) {
     Ensure.Builder ensure =
         Ensure.newBuilder()
             .setParent(copy.destinationParent().toBytes())
             .setName(tree.getName(copy.source()));
     steps.add(createStep(Operation.newBuilder().setEnsure(ensure), copy.destination()));
-    new TreeMap<>(tree.getFields(copy.source()))
+    new TreeMap<>(fields)
         .forEach(
             (field, value) -> {
               SetField.Builder set =
