@@ -38,13 +38,26 @@ Models that tested release 0.4.0 wrote 39 scripts against erasures. They have si
 | | Rule | Enforced by |
 |---|---|---|
 | 1 | **Members come from the present.** A node outside the target is a member only while it has ended and its *successor* is a member: the copy that a revert made of it, or else the survivor of the merge that ended it last. The question is asked again at `through`. Content that a live copy has stays. Seals are checked on the last path of every member, and not through the removal, which can be empty | `MemberCollector`, `MemberTree`, `ErasureChecks` |
-| 2 | **No log entry costs more than its size.** The leader computes each step of a rewrite on a bulk thread, and logs the changed keys. Between two steps every read is right. A shard stores its progress, and one erasure's failure is its own | `PartitionRedactor`, `Sweeper`, `ErasureErrors` |
+| 2 | **No log entry costs more than its size.** The leader computes each step of a rewrite on a bulk thread, and logs the changed keys. Between two steps every read is right. A shard stores its progress, and one erasure's failure is its own | `PartitionRewriter`, `Sweeper`, `ErasureErrors` |
 | 3 | **Redaction removes an operand, and nothing else.** An erased operation keeps its kind, node and field. It is authorized and forwarded like the original, writes nothing, and consents to nothing. An erased guard is false. A name that a grant has still matches that grant | `TransactionRedactor`, `FieldGuards`, `Replayer`, `GrantedNames` |
-| 4 | **The feed reads what a commit wrote.** It never decides anything again on a history that an erasure can have changed | `CommittedEffects` |
+| 4 | **The feed reads what a commit wrote.** It never decides anything again on a history that an erasure can have changed | `CommittedMerges` |
 | 5 | **A value is as old as its origin.** A transaction that copies values, as a retry or a revert does, is late work if their source precedes the erasure, whatever its own base. That holds for the node after forwarding, and after the erasure has closed | |
 | 6 | **`erased` is proved.** Every copy that the product itself makes has a link to its source, and the search follows each kind of link. What it cannot follow or delete stays pending, or is listed | |
 
 Rule 6 adds kinds of links, and rule 1 filters whatever they find. So a new link cannot reach a live node. Rule 3 gives rule 5 one thing to do at the commit: treat the operation as erased.
+
+## A rewrite in steps
+
+Release 0.4.0 logged the erasure, and each replica rewrote whole partitions and dropped their indexes while it applied that entry.
+
+| Option | Why not |
+|---|---|
+| The same entry for a range of timestamps | It still has to drop the index, and a large account is unreadable until the folds have rebuilt it |
+| Build new segments beside the old ones, and swap the head | Merges of segments would have to wait, and a new leader would have to find the orphans |
+| **Rewrite records, and then each segment's entries, as updates of the partition** | Chosen. Pruning already logs such updates, so replicas need nothing new |
+
+The hard part is that a name is in the key of an edge. If the segment that adds an edge has the new name, and the one that removes it has the old, the child is back, and a rep's insert finds its name taken.
+The other order has the same fault. So a first pass copies each removal to the new name, and a second renames the entries, oldest first. `PartitionRewriterTest` lists the children after every step.
 
 ## What was dropped from the first design
 

@@ -9,6 +9,7 @@ import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.server.proto.ShardWrites;
 import io.nomadtree.server.proto.StoredChunk;
 import io.nomadtree.server.proto.StoredTransaction;
+import io.nomadtree.server.proto.SweepProgress;
 import io.nomadtree.server.proto.SweepResult;
 import io.nomadtree.server.proto.TransactionLocation;
 import io.nomadtree.server.redaction.Redaction;
@@ -38,20 +39,17 @@ final class ChunkRedactor {
   private final Set<Long> placementKeys = new HashSet<>();
   private final Set<Long> insertingNonces = new HashSet<>();
 
-  ChunkRedactor(KeyValueStore store, List<Redaction> redactions, List<TransactionId> resolvedWork) {
+  /** {@code redactions} are those of the job, in its order. */
+  ChunkRedactor(KeyValueStore store, List<Redaction> redactions, SweepProgress progress) {
     transactions = new TransactionStore(store);
-    this.resolvedWork = Set.copyOf(resolvedWork);
+    resolvedWork = Set.copyOf(progress.getJob().getResolvedWorkList());
     for (Redaction redaction : redactions) {
       Set<Long> nonces =
           redaction.listNodes().stream()
               .filter(redaction::erasesName)
               .map(NodeId::group)
               .collect(Collectors.toSet());
-      targets.add(
-          new Target(
-              redaction,
-              nonces,
-              SweepResult.newBuilder().setErasureId(redaction.getErasure().getId())));
+      targets.add(new Target(redaction, nonces, progress.getResults(targets.size()).toBuilder()));
       placementKeys.addAll(redaction.getErasure().getPlacementKeysList());
       insertingNonces.addAll(nonces);
     }

@@ -4,10 +4,17 @@ import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.server.proto.ErasureProgress;
 import io.nomadtree.server.proto.ErasureRequest;
 import io.nomadtree.server.proto.ErasureResponse;
+import io.nomadtree.server.proto.ShardEntry;
+import io.nomadtree.server.proto.ShardWrites;
 import io.nomadtree.server.proto.StoredErasure;
 import io.nomadtree.server.proto.SweepJob;
 import io.nomadtree.server.proto.SweepResult;
+import io.nomadtree.server.rpc.ClusterVersion;
+import io.nomadtree.server.rpc.ShardRouter;
 import io.nomadtree.server.shard.Leadership;
+import io.nomadtree.server.shard.ShardState;
+import io.nomadtree.server.storage.KeySpace;
+import io.nomadtree.server.storage.Messages;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -17,8 +24,9 @@ import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Has all shards rewrite their history for the erasures, and later check it, one job at a time.
- * Confined to the scheduler of the root's shard.
+ * Has all shards rewrite their history for the erasures, and later check it, one job at a time. The
+ * job is stored, so that the shards keep their progress under the root's next leader. Confined to
+ * the scheduler of the root's shard.
  */
 final class ClusterSweep {
   private final Leadership leadership;
@@ -36,6 +44,16 @@ final class ClusterSweep {
     this.registry = registry;
     this.calls = calls;
     this.awaitsRestore = awaitsRestore;
+    job =
+        Messages.load(
+            SweepJob.parser(), leadership.getState().getStore(), KeySpace.SWEEP_JOB.getPrefix());
+  }
+
+  /** Release 0.4.0 knows neither the stored progress nor erased operations. */
+  static void checkVersion(ShardRouter router) {
+    router
+        .getClusterVersion()
+        .requireActive(ClusterVersion.RELEASE_0_5, "the rewrite of an erasure");
   }
 
   boolean isRunning() {
@@ -47,12 +65,13 @@ final class ClusterSweep {
     SweepJob current = job;
     if (current == null) {
       return planSweep()
-          .thenApplyAsync(
-              planned -> {
-                job = planned.getErasureIdsCount() == 0 ? null : planned;
-                return false;
-              },
-              leadership);
+          .thenComposeAsync(
+              planned ->
+                  planned.getErasureIdsCount() == 0
+                      ? CompletableFuture.<Void>completedFuture(null)
+                      : saveJob(planned),
+              leadership)
+          .thenApply(_ -> false);
     }
     return calls
         .callAll(ErasureRequest.newBuilder().setSweep(current))
@@ -61,16 +80,30 @@ final class ClusterSweep {
               if (!responses.stream().allMatch(ErasureResponse::getIsDone)) {
                 return CompletableFuture.completedFuture(false);
               }
-              job = null;
               List<SweepResult> results =
                   responses.stream().flatMap(each -> each.getResultsList().stream()).toList();
-              return registry
-                  .runInOrder(
-                      current.getErasureIdsList(),
-                      id -> recordSweep(current, registry.getErasure(id), results))
+              return saveJob(null)
+                  .thenCompose(
+                      _ ->
+                          registry.runInOrder(
+                              current.getErasureIdsList(),
+                              id -> recordSweep(current, registry.getErasure(id), results)))
                   .thenApply(_ -> true);
             },
             leadership);
+  }
+
+  private CompletableFuture<Void> saveJob(@Nullable SweepJob next) {
+    checkVersion(calls.router());
+    ShardWrites.Builder writes = ShardWrites.newBuilder();
+    if (next == null) {
+      ShardState.addDelete(writes, KeySpace.SWEEP_JOB.getPrefix());
+    } else {
+      ShardState.addPut(writes, KeySpace.SWEEP_JOB.getPrefix(), next);
+    }
+    return leadership
+        .append(ShardEntry.newBuilder().setWrites(writes))
+        .thenRunAsync(() -> job = next, leadership);
   }
 
   /** Yields a rewrite, or else a check of the erasures that wait for nothing else. */

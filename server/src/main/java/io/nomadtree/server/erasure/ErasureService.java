@@ -22,6 +22,7 @@ import io.nomadtree.server.proto.StoredTransaction;
 import io.nomadtree.server.proto.UploadRequest;
 import io.nomadtree.server.proto.UploadResponse;
 import io.nomadtree.server.redaction.Redaction;
+import io.nomadtree.server.retention.PartitionMaintainer;
 import io.nomadtree.server.retention.Pruner;
 import io.nomadtree.server.rpc.Futures;
 import io.nomadtree.server.rpc.ShardRouter;
@@ -66,6 +67,7 @@ public final class ErasureService {
       ReadGate gate,
       Coordinator coordinator,
       Pruner pruner,
+      PartitionMaintainer maintainer,
       Function<Redaction, CompletableFuture<?>> derivedEraser) {}
 
   private final Leadership leadership;
@@ -180,8 +182,10 @@ public final class ErasureService {
           new NodeInspector(leadership, shard.gate)
               .inspectNodes(request.getInspect())
               .thenApply(response::addAllNodes);
-      case SWEEP ->
-          CompletableFuture.completedFuture(sweeper.pollJob(request.getSweep()).toBuilder());
+      case SWEEP -> {
+        ClusterSweep.checkVersion(node.router());
+        yield CompletableFuture.completedFuture(sweeper.pollJob(request.getSweep()).toBuilder());
+      }
       case PREPARE_PURGE ->
           purgePreparer.preparePurge(request.getPreparePurge()).thenApply(response::setIsDone);
       case LIST_DEVICES ->

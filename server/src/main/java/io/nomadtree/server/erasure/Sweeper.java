@@ -4,12 +4,13 @@ import com.google.protobuf.ByteString;
 import io.nomadtree.server.proto.DeferredPositions;
 import io.nomadtree.server.proto.ErasureResponse;
 import io.nomadtree.server.proto.HeaderWrite;
-import io.nomadtree.server.proto.PartitionRewrite;
+import io.nomadtree.server.proto.RewritePosition;
 import io.nomadtree.server.proto.ShardEntry;
 import io.nomadtree.server.proto.ShardWrites;
 import io.nomadtree.server.proto.StoredChunk;
 import io.nomadtree.server.proto.StoredErasure;
 import io.nomadtree.server.proto.SweepJob;
+import io.nomadtree.server.proto.SweepProgress;
 import io.nomadtree.server.proto.SweepResult;
 import io.nomadtree.server.redaction.RecordRedactor;
 import io.nomadtree.server.redaction.Redaction;
@@ -21,26 +22,24 @@ import io.nomadtree.server.shard.ShardKeys;
 import io.nomadtree.server.shard.ShardState;
 import io.nomadtree.server.shard.TransactionStore;
 import io.nomadtree.server.storage.KeySpace;
+import io.nomadtree.server.storage.Messages;
 import io.nomadtree.server.storage.RangeCursor;
-import java.util.Iterator;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Gatherers;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Runs a shard's {@link SweepJob}: it rewrites the stored transactions, and then the erased
- * partitions, whose fields those can share. Another leader, and each half of a split, starts the
+ * partitions, whose fields those can share. Each step is one bounded log entry, computed on a bulk
+ * thread. Another leader continues from the stored progress, and each half of a split starts the
  * job again. Confined to the shard's scheduler, except for the scan.
  */
 final class Sweeper {
-  private static final int MAX_PARTITIONS_PER_ENTRY = 32;
   private static final int MAX_CHUNK_BYTES_PER_STEP = 4 << 20;
+  private static final long PENDING_COMMIT_POLL_MILLIS = 50;
 
-  /** The writes of one step, and the key at which the next one begins, or null. */
-  private record Step(ShardWrites.Builder writes, @Nullable ByteString nextKey) {}
+  /** The writes of one step, and the key at which the next one begins, or an empty one. */
+  private record Step(ShardWrites.Builder writes, ByteString nextKey) {}
 
   private final Leadership leadership;
   private final ErasureRegistry registry;
@@ -48,6 +47,7 @@ final class Sweeper {
   private final Runnable cacheCleaner;
 
   private SweepJob job = SweepJob.getDefaultInstance();
+  private SweepProgress progress = SweepProgress.getDefaultInstance();
   private KeyRange range = KeyRange.ALL;
   private CompletableFuture<List<SweepResult>> results =
       CompletableFuture.completedFuture(List.of());
@@ -87,74 +87,117 @@ final class Sweeper {
   }
 
   private CompletableFuture<List<SweepResult>> runJob() {
-    List<StoredErasure> erasures =
-        job.getErasureIdsList().stream().map(registry::getErasure).toList();
-    List<Redaction> redactions = erasures.stream().map(registry::loadRedaction).toList();
+    List<Redaction> redactions =
+        job.getErasureIdsList().stream()
+            .map(registry::getErasure)
+            .map(registry::loadRedaction)
+            .toList();
+    progress = loadProgress();
     ChunkRedactor redactor =
-        new ChunkRedactor(leadership.getState().getStore(), redactions, job.getResolvedWorkList());
+        new ChunkRedactor(leadership.getState().getStore(), redactions, progress);
     // Afterwards the shard has applied all commits and verdicts up to the job's timestamp.
     CompletableFuture<?> steps =
         shard
             .gate()
             .admitAll(job.getId())
-            .thenComposeAsync(_ -> shard.coordinator().awaitQueuedUploads(), leadership);
-    steps = steps.thenComposeAsync(_ -> rewriteAllChunks(redactor), leadership);
+            .thenComposeAsync(_ -> shard.coordinator().awaitQueuedUploads(), leadership)
+            .thenComposeAsync(_ -> rewriteAllChunks(redactor), leadership);
     if (!job.getIsCheck()) {
-      for (int i = 0; i < erasures.size(); i++) {
-        StoredErasure erasure = erasures.get(i);
-        Redaction redaction = redactions.get(i);
-        steps =
-            steps
-                .thenComposeAsync(_ -> rewritePartitions(erasure), leadership)
-                .thenComposeAsync(_ -> rewriteDeferredPositions(redaction), leadership)
-                .thenComposeAsync(_ -> shard.derivedEraser().apply(redaction), leadership);
-      }
+      steps =
+          steps
+              .thenComposeAsync(
+                  _ ->
+                      registry.runInOrder(
+                          redactions.subList(progress.getErasureIndex(), redactions.size()),
+                          this::rewriteTree),
+                  leadership)
+              .thenRun(cacheCleaner);
     }
-    return steps.thenApply(
-        _ -> {
-          if (!job.getIsCheck()) {
-            cacheCleaner.run();
-          }
-          return redactor.listResults();
-        });
+    return steps.thenApply(_ -> redactor.listResults());
+  }
+
+  private SweepProgress loadProgress() {
+    SweepProgress stored =
+        Messages.load(
+            SweepProgress.parser(),
+            leadership.getState().getStore(),
+            KeySpace.SWEEP_PROGRESS.getPrefix());
+    if (stored != null
+        && stored.getJob().equals(job)
+        && stored.getFirstKey() == range.firstKey()
+        && stored.getLastKey() == range.lastKey()) {
+      return stored;
+    }
+    SweepProgress.Builder initial =
+        SweepProgress.newBuilder()
+            .setJob(job)
+            .setFirstKey(range.firstKey())
+            .setLastKey(range.lastKey())
+            .setNextChunkKey(
+                ByteString.copyFrom(ShardKeys.TransactionIndex.ALL.getKey("", job.getAfter() + 1)));
+    job.getErasureIdsList().forEach(id -> initial.addResultsBuilder().setErasureId(id));
+    return initial.build();
+  }
+
+  private CompletableFuture<Void> saveProgress(
+      SweepProgress.Builder next, ShardWrites.Builder writes) {
+    progress = next.build();
+    ShardState.addPut(writes, KeySpace.SWEEP_PROGRESS.getPrefix(), progress);
+    return appendWrites(writes);
   }
 
   private CompletableFuture<Void> rewriteAllChunks(ChunkRedactor redactor) {
-    ByteString[] nextKey = {
-      ByteString.copyFrom(ShardKeys.TransactionIndex.ALL.getKey("", job.getAfter() + 1))
-    };
     return Futures.repeat(
         leadership,
         () ->
-            shard
-                .pruner()
-                .runChunkUpdate(() -> rewriteChunks(redactor, nextKey[0]))
-                .thenApply(
-                    step -> {
-                      nextKey[0] = Objects.requireNonNullElse(step.nextKey, ByteString.EMPTY);
-                      return step.nextKey != null;
-                    }));
+            progress.getNextChunkKey().isEmpty()
+                ? CompletableFuture.completedFuture(false)
+                : shard
+                    .pruner()
+                    .runChunkUpdate(() -> rewriteChunks(redactor))
+                    .thenApply(_ -> true));
   }
 
-  private CompletableFuture<Void> rewritePartitions(StoredErasure erasure) {
-    Iterator<List<Long>> batches =
+  private CompletableFuture<Void> rewriteTree(Redaction redaction) {
+    StoredErasure erasure = redaction.getErasure();
+    List<Long> placementKeys =
         Stream.concat(erasure.getPlacementKeysList().stream(), erasure.getParentKeysList().stream())
             .filter(range::contains)
-            .gather(Gatherers.windowFixed(MAX_PARTITIONS_PER_ENTRY))
-            .toList()
-            .iterator();
+            .toList();
     return Futures.repeat(
-        leadership,
-        () -> {
-          if (!batches.hasNext()) {
-            return CompletableFuture.completedFuture(false);
-          }
-          PartitionRewrite.Builder rewrite =
-              PartitionRewrite.newBuilder()
-                  .addAllPlacementKeys(batches.next())
-                  .setDocument(registry.loadDocument(erasure));
-          return appendWrites(ShardWrites.newBuilder().setRewrite(rewrite)).thenApply(_ -> true);
-        });
+            leadership,
+            () ->
+                placementKeys.isEmpty()
+                        || progress.getPosition().getPhase() == RewritePosition.Phase.DONE
+                    ? CompletableFuture.completedFuture(false)
+                    : rewritePartitions(placementKeys, redaction).thenApply(_ -> true))
+        .thenComposeAsync(_ -> rewriteDeferredPositions(redaction), leadership)
+        .thenComposeAsync(_ -> shard.derivedEraser().apply(redaction), leadership)
+        .thenComposeAsync(
+            _ ->
+                saveProgress(
+                    progress.toBuilder()
+                        .setErasureIndex(progress.getErasureIndex() + 1)
+                        .clearPosition(),
+                    ShardWrites.newBuilder()),
+            leadership);
+  }
+
+  private CompletableFuture<Void> rewritePartitions(List<Long> placementKeys, Redaction redaction) {
+    checkRange();
+    RewritePosition start = progress.getPosition();
+    return shard
+        .maintainer()
+        .submitJob(
+            compactor ->
+                compactor.rewritePartitions(placementKeys, new RecordRedactor(redaction), start))
+        .thenComposeAsync(
+            next ->
+                next.equals(start)
+                    ? Futures.delay(leadership, PENDING_COMMIT_POLL_MILLIS)
+                    : saveProgress(
+                        progress.toBuilder().setPosition(next), ShardWrites.newBuilder()),
+            leadership);
   }
 
   /** A forced rejoin of an earlier release can have left names there. */
@@ -176,14 +219,18 @@ final class Sweeper {
         : appendWrites(writes);
   }
 
-  private CompletableFuture<Step> rewriteChunks(ChunkRedactor redactor, ByteString firstKey) {
+  private CompletableFuture<Void> rewriteChunks(ChunkRedactor redactor) {
+    ByteString firstKey = progress.getNextChunkKey();
     return CompletableFuture.supplyAsync(
             () -> scanChunks(redactor, firstKey), leadership.getEnvironment().getBulkPool())
         .thenComposeAsync(
             step ->
-                job.getIsCheck() || step.writes.getPutKeysCount() == 0
-                    ? CompletableFuture.completedFuture(step)
-                    : appendWrites(step.writes).thenApply(_ -> step),
+                saveProgress(
+                    progress.toBuilder()
+                        .setNextChunkKey(step.nextKey)
+                        .clearResults()
+                        .addAllResults(redactor.listResults()),
+                    job.getIsCheck() ? ShardWrites.newBuilder() : step.writes),
             leadership);
   }
 
@@ -205,15 +252,19 @@ final class Sweeper {
         }
       }
     }
-    return new Step(writes, null);
+    return new Step(writes, ByteString.EMPTY);
   }
 
   /** A write after a split could bring back a key that the shard has given away. */
-  private CompletableFuture<Void> appendWrites(ShardWrites.Builder writes) {
+  private void checkRange() {
     if (!range.equals(leadership.getRange())) {
       throw Futures.createUnavailable(
           "shard " + leadership.getShardId() + " was split during a rewrite");
     }
+  }
+
+  private CompletableFuture<Void> appendWrites(ShardWrites.Builder writes) {
+    checkRange();
     return leadership.append(ShardEntry.newBuilder().setWrites(writes));
   }
 }

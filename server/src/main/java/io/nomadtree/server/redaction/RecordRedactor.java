@@ -17,6 +17,7 @@ import io.nomadtree.server.proto.PartitionWrite;
 import io.nomadtree.server.storage.Messages;
 import io.nomadtree.server.tree.EncodedBlockWrite;
 import io.nomadtree.server.tree.EncodedWrite;
+import io.nomadtree.server.tree.HistoryFilter;
 import io.nomadtree.server.tree.NodePacker;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -28,11 +29,24 @@ import java.util.Map;
  * finds the same conflicts. Every replica computes the same result, and a second pass changes
  * nothing.
  */
-public record RecordRedactor(Redaction redaction) {
+public record RecordRedactor(Redaction redaction) implements HistoryFilter {
+  @Override
+  public long getThrough() {
+    return redaction.getThrough();
+  }
+
+  @Override
+  public boolean erasesField(NodeId node, String field) {
+    return redaction.erasesField(node, field);
+  }
+
+  @Override
   public PartitionWrite redactRecord(PartitionWrite record) {
     PartitionWrite.Builder result = record.toBuilder();
-    for (int i = 0; i < record.getBlocksCount(); i++) {
-      result.setBlocks(i, redactBlock(record, record.getBlocks(i)));
+    if (redaction.containsGroup(record.getPlacementKey(), record.getWriter().getNonce())) {
+      for (int i = 0; i < record.getBlocksCount(); i++) {
+        result.setBlocks(i, redactBlock(record, record.getBlocks(i)));
+      }
     }
     for (int i = 0; i < record.getFieldsCount(); i++) {
       result.setFields(i, redactField(record.getFields(i)));
@@ -113,7 +127,8 @@ public record RecordRedactor(Redaction redaction) {
         : edges;
   }
 
-  private String redactName(NodeId node, String name) {
+  @Override
+  public String redactName(NodeId node, String name) {
     return redaction.erasesName(node) ? Redaction.getErasedName(node, name) : name;
   }
 }

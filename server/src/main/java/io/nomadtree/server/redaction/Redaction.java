@@ -49,21 +49,30 @@ public final class Redaction {
   }
 
   public boolean containsNode(NodeId node) {
+    int index = findFirstIndex(node);
+    return index < getNodeCount() && getNode(index).equals(node);
+  }
+
+  /** Returns whether it has a node that one transaction has inserted into one partition. */
+  boolean containsGroup(long placementKey, long group) {
+    int index = findFirstIndex(new NodeId(placementKey, group, 0));
+    return index < getNodeCount()
+        && getNode(index).placementKey() == placementKey
+        && getNode(index).group() == group;
+  }
+
+  /** Returns the index of the first node that is at least {@code node}. */
+  private int findFirstIndex(NodeId node) {
     int low = 0;
-    int high = getNodeCount() - 1;
-    while (low <= high) {
+    for (int high = getNodeCount(); low < high; ) {
       int middle = (low + high) >>> 1;
-      int order = getNode(middle).compareTo(node);
-      if (order == 0) {
-        return true;
-      }
-      if (order < 0) {
+      if (getNode(middle).compareTo(node) < 0) {
         low = middle + 1;
       } else {
-        high = middle - 1;
+        high = middle;
       }
     }
-    return false;
+    return low;
   }
 
   public boolean erasesField(NodeId node, String field) {

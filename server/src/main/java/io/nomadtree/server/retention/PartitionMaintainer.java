@@ -20,8 +20,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Logs the entries of {@link PartitionCompactor}s, one at a time: for the partitions that are due,
- * for those that have been dirty for long, and for a {@link TreePruner}. Confined to the shard's
- * scheduler.
+ * for those that have been dirty for long, for a {@link TreePruner} and for erasures. Confined to
+ * the shard's scheduler.
  */
 public final class PartitionMaintainer {
   private static final Logger LOGGER = LoggerFactory.getLogger(PartitionMaintainer.class);
@@ -104,7 +104,7 @@ public final class PartitionMaintainer {
   }
 
   /** Runs {@code job} on a bulk thread after the earlier jobs, and completes once it is applied. */
-  <T> CompletableFuture<T> submitJob(Function<PartitionCompactor, T> job) {
+  public <T> CompletableFuture<T> submitJob(Function<PartitionCompactor, T> job) {
     CompletableFuture<T> result =
         lastJob
             .exceptionally(_ -> null)

@@ -259,13 +259,11 @@ public final class ShardState {
     }
     if (writes.hasRewrite()) {
       Redaction redaction = new Redaction(writes.getRewrite().getDocument());
-      for (long placementKey : writes.getRewrite().getPlacementKeysList()) {
-        tree.rewriteRecords(
-            placementKey,
-            redaction.getThrough(),
-            new RecordRedactor(redaction)::redactRecord,
-            batch);
-      }
+      tree.rewriteRecords(
+          writes.getRewrite().getPlacementKeysList(),
+          redaction.getThrough(),
+          new RecordRedactor(redaction)::redactRecord,
+          batch);
     }
     tree.apply(writes, batch);
     indexWriter.applyRecords(writes, batch);

@@ -44,8 +44,8 @@ public enum KeySpace {
   /** After the migration, only that of the root's partition can remain. */
   INDEX_MARKERS(18, BY_RANGE, COPIED, NO_VALUES),
   RULES(20, KEPT, COPIED, NO_VALUES),
-  HEADS(21, BY_RANGE, DERIVED, REDERIVED),
-  SEGMENTS(22, BY_RANGE, DERIVED, REDERIVED),
+  HEADS(21, BY_RANGE, DERIVED, REDACTED),
+  SEGMENTS(22, BY_RANGE, DERIVED, REDACTED),
   DIRTY_MARKERS(23, BY_RANGE, DERIVED, NO_VALUES),
   LAYOUT(24, KEPT, DERIVED, NO_VALUES),
   EPOCH(30, KEPT, DERIVED, NO_VALUES),
@@ -77,7 +77,10 @@ public enum KeySpace {
   /** {@code IndexMaintainer} deletes those of the other half of a split. */
   INDEX_ENTRIES(82, KEPT, DERIVED, REDACTED),
   INDEX_PENDING(83, KEPT, OMITTED, NO_VALUES),
-  POSITION_LEASES(90, KEPT, OMITTED, NO_VALUES);
+  POSITION_LEASES(90, KEPT, OMITTED, NO_VALUES),
+  /** The job that the root's leader has given all shards, and below it this shard's progress. */
+  SWEEP_JOB(220, KEPT, OMITTED, NO_VALUES),
+  SWEEP_PROGRESS(221, KEPT, OMITTED, NO_VALUES);
 
   /** How each half of a split, which begins as a full copy, deletes the other half's keys. */
   public enum Split {

@@ -170,6 +170,7 @@ final class ShardLeader {
                 gate,
                 coordinator,
                 pruner,
+                maintainer,
                 redaction -> indexes.eraseEntries(redaction::erasesField, redaction.getThrough())),
             backups::awaitsRestore);
     scans =

@@ -6,7 +6,7 @@ import io.nomadtree.core.codec.WireReader;
 import io.nomadtree.server.proto.EdgeWrite;
 import io.nomadtree.server.proto.StoredLink;
 import io.nomadtree.server.storage.KeyBuilder;
-import io.nomadtree.server.storage.WriteBatch;
+import java.util.function.BiConsumer;
 
 /** A decoded {@link EdgeWrite}. Immutable. */
 final class EncodedEdgeWrite {
@@ -50,8 +50,7 @@ final class EncodedEdgeWrite {
   }
 
   byte[] createKey() {
-    KeyBuilder prefix = TreeKeys.createEdgePrefix(parent).addText(name);
-    return TreeKeys.appendVersion(prefix.addBytes(child.toByteArray()), timestamp, operationIndex);
+    return TreeKeys.createEdgeKey(getSlot(), child, timestamp, operationIndex);
   }
 
   ByteString getValue() {
@@ -59,14 +58,14 @@ final class EncodedEdgeWrite {
   }
 
   /** A move within the partition writes one link key twice, and the present edge comes last. */
-  void putLink(WriteBatch batch) {
+  void putLink(BiConsumer<byte[], ByteString> output) {
     StoredLink.Builder link = StoredLink.newBuilder();
     if (isPresent) {
       link.setParent(parent.toBytes()).setName(name);
     }
     KeyBuilder prefix =
         TreeKeys.createLinkPrefix().addLong(parent.placementKey()).addBytes(child.toByteArray());
-    batch.put(
+    output.accept(
         TreeKeys.appendVersion(prefix, timestamp, operationIndex), link.build().toByteString());
   }
 }

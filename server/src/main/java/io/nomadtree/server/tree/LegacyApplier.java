@@ -71,7 +71,7 @@ final class LegacyApplier {
       record.forEachEdge(
           edge -> {
             if (edge.isLink()) {
-              edge.putLink(batch);
+              edge.putLink(batch::put);
             }
           });
     }

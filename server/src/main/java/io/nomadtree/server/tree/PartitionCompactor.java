@@ -4,6 +4,7 @@ import io.nomadtree.server.proto.HeadSummary;
 import io.nomadtree.server.proto.PartitionHead;
 import io.nomadtree.server.proto.PartitionHeadOrBuilder;
 import io.nomadtree.server.proto.PartitionUpdate;
+import io.nomadtree.server.proto.RewritePosition;
 import io.nomadtree.server.proto.ShardWrites;
 import io.nomadtree.server.runtime.MemoryAccount;
 import io.nomadtree.server.storage.KeySpace;
@@ -18,8 +19,9 @@ import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Computes one log entry that stores the heads of partitions, folds their tails into segments and
- * prunes their records. The previous such entry must have been applied. For one use, on any thread.
+ * Computes one log entry that stores the heads of partitions, folds their tails into segments, and
+ * prunes or rewrites their records. The previous such entry must have been applied. For one use, on
+ * any thread.
  */
 public final class PartitionCompactor {
   private static final int MAX_ENTRY_BYTES = 1 << 20;
@@ -103,6 +105,41 @@ public final class PartitionCompactor {
     return OptionalLong.empty();
   }
 
+  /**
+   * Runs the next steps of a {@link PartitionRewriter}, and returns the position to continue with.
+   * That is {@code start} while a pending commit delays a fold, and at a partition that a split has
+   * given away.
+   */
+  public RewritePosition rewritePartitions(
+      List<Long> placementKeys, HistoryFilter filter, RewritePosition start) {
+    RewritePosition.Builder position = start.toBuilder();
+    for (long readByteCount = 0; position.getPartitionIndex() < placementKeys.size(); ) {
+      long placementKey = placementKeys.get(position.getPartitionIndex());
+      if (isFull()
+          || readByteCount >= limits.getStepBytes()
+          || !isOwned.test(placementKey)
+          || !visitedKeys.add(placementKey)) {
+        return position.build();
+      }
+      long finalThrough = finalTimestamps.applyAsLong(placementKey);
+      Partition.Snapshot snapshot = createSnapshot(placementKey, null, finalThrough);
+      PartitionUpdate.Builder update = createUpdate(placementKey, snapshot);
+      var rewriter =
+          new PartitionRewriter(cache, snapshot.head(), update, filter, this::reserveMemory);
+      long next = rewriter.runStep(position.build(), finalThrough);
+      readByteCount += rewriter.getReadByteCount();
+      if (update.getChangesIndex()) {
+        addUpdate(update, snapshot.head());
+      }
+      if (next == PartitionRewriter.END) {
+        position.setPartitionIndex(position.getPartitionIndex() + 1).clearTimestamp();
+      } else {
+        position.setTimestamp(next);
+      }
+    }
+    return RewritePosition.newBuilder().setPhaseValue(start.getPhaseValue() + 1).build();
+  }
+
   /** Returns the entry's writes. The partitions that need another step become due. */
   public ShardWrites finish() {
     unfinishedTasks.forEach(cache.dirtyPartitions::addTask);
@@ -152,11 +189,7 @@ public final class PartitionCompactor {
     cache.lateRecords.recordFinality(placementKey, finalThrough);
     Partition.Snapshot snapshot = createSnapshot(placementKey, evicted, finalThrough);
     PartitionHead.Builder head = snapshot.head();
-    PartitionUpdate.Builder update =
-        PartitionUpdate.newBuilder()
-            .setPlacementKey(placementKey)
-            .setBaseBatchNumber(baseBatchNumber)
-            .setHeadBatchNumber(snapshot.batchNumber());
+    PartitionUpdate.Builder update = createUpdate(placementKey, snapshot);
     // No earlier update of the partition was computed after this batch.
     IndexUpdater updater =
         new IndexUpdater(cache, head, update, baseBatchNumber, this::reserveMemory);
@@ -185,11 +218,22 @@ public final class PartitionCompactor {
     }
     if (update.getChangesIndex()
         || (head.hasSummary() && cache.dirtyPartitions.contains(placementKey))) {
-      PartitionUpdate built =
-          update.setHead(head.build().toByteString()).setHasSummary(head.hasSummary()).build();
-      writes.addPartitionUpdates(built);
-      byteCount += built.getSerializedSize();
+      addUpdate(update, head);
     }
+  }
+
+  private PartitionUpdate.Builder createUpdate(long placementKey, Partition.Snapshot snapshot) {
+    return PartitionUpdate.newBuilder()
+        .setPlacementKey(placementKey)
+        .setBaseBatchNumber(baseBatchNumber)
+        .setHeadBatchNumber(snapshot.batchNumber());
+  }
+
+  private void addUpdate(PartitionUpdate.Builder update, PartitionHead.Builder head) {
+    PartitionUpdate built =
+        update.setHead(head.build().toByteString()).setHasSummary(head.hasSummary()).build();
+    writes.addPartitionUpdates(built);
+    byteCount += built.getSerializedSize();
   }
 
   private boolean isFoldDue(PartitionHeadOrBuilder head, int factor) {

@@ -198,6 +198,11 @@ public final class TreeKeys {
     return createCellPrefix(parent, EDGES);
   }
 
+  static byte[] createEdgeKey(Cell slot, NodeId child, long timestamp, int operationIndex) {
+    KeyBuilder prefix = createEdgePrefix(slot.node()).addText(slot.name());
+    return appendVersion(prefix.addBytes(child.toByteArray()), timestamp, operationIndex);
+  }
+
   static KeyBuilder createReferencePrefix(NodeId target) {
     return createCellPrefix(target, REFERENCES);
   }

@@ -18,7 +18,6 @@ import java.util.List;
 import java.util.NavigableSet;
 import java.util.OptionalLong;
 import java.util.TreeSet;
-import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.function.LongUnaryOperator;
 import java.util.function.UnaryOperator;
@@ -174,31 +173,44 @@ public final class TreeStore {
     batch.put(key, value);
   }
 
-  /** Passes the partition's stored records to {@code action}, in commit order. Thread-safe. */
-  public void forEachRecord(long placementKey, Consumer<EncodedWrite> action) {
-    try (RecordCursor cursor = new RecordCursor(store, placementKey, 0)) {
-      for (EncodedWrite record; (record = cursor.takeRecord()) != null; ) {
-        action.accept(record);
-      }
-    }
-  }
-
   /**
-   * Replaces the partition's stored records up to {@code through}, and drops all that derives from
-   * them. Each replica calls it while it applies the same entry. It reads the whole partition.
+   * Applies an entry of release 0.4.0, which replaces the partitions' stored records up to {@code
+   * through}, and drops all that derives from them. The records are written before {@code batch},
+   * in steps, since they can exceed the heap. A replay of the entry completes them.
    *
-   * @param rewriter keeps each record's position, nodes and edges
+   * @param rewriter keeps each record's position, nodes and edges, and is idempotent
    */
   public void rewriteRecords(
-      long placementKey, long through, UnaryOperator<PartitionWrite> rewriter, WriteBatch batch) {
+      List<Long> placementKeys,
+      long through,
+      UnaryOperator<PartitionWrite> rewriter,
+      WriteBatch batch) {
+    for (long placementKey : placementKeys) {
+      for (long from = 0; from < through; ) {
+        from = rewriteNextRecords(placementKey, from, through, rewriter);
+      }
+    }
+    placementKeys.forEach(placementKey -> dropIndex(placementKey, batch));
+  }
+
+  /** Returns the timestamp that it has reached. */
+  private long rewriteNextRecords(
+      long placementKey, long from, long through, UnaryOperator<PartitionWrite> rewriter) {
+    List<EncodedWrite> records;
+    try (RecordCursor cursor = new RecordCursor(store, placementKey, from)) {
+      records =
+          cursor.takeCommits(through, RecordCursor.limitBytes(cache.caches.limits.getStepBytes()));
+    }
+    WriteBatch step = new WriteBatch();
+    records.forEach(record -> PartitionRewriter.rewriteRecord(record, rewriter, step::put));
+    if (step.size() > 0) {
+      store.write(step);
+    }
+    return records.isEmpty() ? through : records.getLast().getTimestamp();
+  }
+
+  private void dropIndex(long placementKey, WriteBatch batch) {
     long batchNumber = batches.startRewrite(batch);
-    forEachRecord(
-        placementKey,
-        record -> {
-          if (record.getTimestamp() <= through) {
-            rewriteRecord(record, rewriter, batch);
-          }
-        });
     batch.delete(TreeKeys.createHeadKey(placementKey));
     byte[] prefix = KeySpace.SEGMENTS.startKey().addLong(placementKey).build();
     try (RangeCursor cursor = RangeCursor.openWithinPrefix(store)) {
@@ -213,24 +225,6 @@ public final class TreeStore {
           dirtyPartitions.markDue(placementKey);
           batches.finishBatch(batchNumber);
         });
-  }
-
-  private static void rewriteRecord(
-      EncodedWrite record, UnaryOperator<PartitionWrite> rewriter, WriteBatch batch) {
-    PartitionWrite original = record.parse();
-    PartitionWrite rewritten = rewriter.apply(original);
-    if (!rewritten.equals(original)) {
-      ByteString serialized = rewritten.toByteString();
-      batch.put(record.createKey(), serialized);
-      // The link of a removed edge has no name.
-      new EncodedWrite(serialized)
-          .forEachEdge(
-              edge -> {
-                if (edge.isLink() && edge.isPresent()) {
-                  edge.putLink(batch);
-                }
-              });
-    }
   }
 
   /**
@@ -312,7 +306,7 @@ public final class TreeStore {
         edge -> {
           if (edge.isLink()) {
             changeFilter.addLink(placementKey);
-            edge.putLink(batch);
+            edge.putLink(batch::put);
           }
         });
     if (record.changesTree()) {

@@ -10,6 +10,7 @@ import io.nomadtree.protocol.Value;
 import io.nomadtree.server.proto.FieldWrite;
 import io.nomadtree.server.proto.LogUpdate;
 import io.nomadtree.server.proto.PartitionWrite;
+import io.nomadtree.server.proto.RewritePosition;
 import io.nomadtree.server.proto.ShardWrites;
 import io.nomadtree.server.proto.StoredWriter;
 import io.nomadtree.server.runtime.MemoryAccount;
@@ -120,8 +121,17 @@ public final class TreeFixture {
 
   public void rewriteRecords(long placementKey, UnaryOperator<PartitionWrite> rewriter) {
     WriteBatch batch = new WriteBatch();
-    tree.rewriteRecords(placementKey, clock, rewriter, batch);
+    tree.rewriteRecords(List.of(placementKey), clock, rewriter, batch);
     store.write(batch);
+  }
+
+  /** Returns the next entry of a rewrite of partition 0, and moves {@code position} past it. */
+  ShardWrites.Builder computeRewrite(HistoryFilter filter, RewritePosition.Builder position) {
+    PartitionCompactor compactor =
+        tree.createCompactor(_ -> true, _ -> clock, 0, new MemoryAccount(_ -> {}));
+    RewritePosition next = compactor.rewritePartitions(List.of(0L), filter, position.build());
+    position.clear().mergeFrom(next);
+    return compactor.finish().toBuilder();
   }
 
   /** Converts the tree. A new leader takes over after each entry if {@code isInterrupted}. */

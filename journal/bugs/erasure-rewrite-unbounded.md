@@ -1,0 +1,8 @@
+# An erasure's rewrite ended or deposed the nodes
+
+- **Found by:** a model, testing the area limits, with `erasure_rewrite_exhausts_heap`, `erasure_rewrite_deposes_leader` and `erasure_log_is_quadratic`.
+- **Symptom:** the erasure of one field of an account with 300,000 orders ended the node with `OutOfMemoryError`, and so did every restart. With 500,000 orders, the shard elected a leader every 4 to 8 s. Erasing 40,000 partitions wrote 1.6 GB.
+- **Cause:** each replica rewrote whole partitions on its scheduler, in one write batch, while it applied a small entry. Each entry for 32 partitions carried all node IDs, and a new leader started again.
+- **Fix:** the leader computes [bounded steps](../erasure.md#a-rewrite-in-steps) on a bulk thread, within the budget of compactions. The root stores the job, and each shard its progress. An entry of 0.4.0 now writes its records in steps, and a replay completes them.
+- **Cost:** the log carries the changed records and segments, where it had only the erasure. Each affected partition gets a segment. The rewrite waits until an upgrade from 0.4.0 is finalized.
+- **Test:** `PartitionRewriterTest`.
