@@ -137,7 +137,8 @@ record ClaimResolver(UploadContext upload, Chain chain, ResolutionTracker resolu
   private Result createOwn(Claim claim, long origin) {
     ChainLink link = chain.getCurrent();
     Stamp stamp = createStamp(link.envelope, link.timestamp, origin);
-    return new Result(createWork(link.envelope, claim, stamp, 0), null);
+    return new Result(
+        createWork(link.envelope, claim, stamp, 0, /* isOrderUnknown= */ false), null);
   }
 
   private static Stamp createStamp(Transaction envelope, long verdictTimestamp, long origin) {
@@ -149,7 +150,8 @@ record ClaimResolver(UploadContext upload, Chain chain, ResolutionTracker resolu
   }
 
   /** {@code storedCut} replaces the cut of an epoch that neither cluster nor upload knows. */
-  private RecoveredWork createWork(Transaction envelope, Claim claim, Stamp stamp, long storedCut) {
+  private RecoveredWork createWork(
+      Transaction envelope, Claim claim, Stamp stamp, long storedCut, boolean isOrderUnknown) {
     Epochs epochs = upload.epochs();
     long cut;
     if (envelope.getEpoch() == epochs.getCurrent()) {
@@ -160,7 +162,7 @@ record ClaimResolver(UploadContext upload, Chain chain, ResolutionTracker resolu
       long shared = envelope.getEpoch() == 0 ? 0 : epochs.getSharedThrough(envelope.getEpoch());
       cut = Math.max(shared == 0 ? storedCut : shared, epochs.findCutBelow(0));
     }
-    return new RecoveredWork(claim, stamp, cut, upload.request().getIsExactOrder());
+    return new RecoveredWork(claim, stamp, cut, upload.request().getIsExactOrder(), isOrderUnknown);
   }
 
   private Result inheritClaim(QueuedTransaction retry, TransactionFact waiting) {
@@ -189,7 +191,13 @@ record ClaimResolver(UploadContext upload, Chain chain, ResolutionTracker resolu
             : matchOperations(
                 retry, waiting, Set.copyOf(claim.getFallbackIndexesList()), inherited);
     return new Result(
-        createWork(envelope, inherited.build(), stamp, Math.min(verdict.getCut(), cut)), amendment);
+        createWork(
+            envelope,
+            inherited.build(),
+            stamp,
+            Math.min(verdict.getCut(), cut),
+            /* isOrderUnknown= */ !verdict.hasStamp() && !verdict.hasReceipt()),
+        amendment);
   }
 
   /**

@@ -14,13 +14,17 @@ import java.util.Set;
  * @param claim its fallback indexes are those of this transaction
  * @param cut the last timestamp that the current history shares with that of its author
  * @param isExactOrder whether a restore replays it after all surviving work that preceded it
+ * @param isOrderUnknown whether it has waited since a release before 0.3.0, which stamped no resend
  */
-public record RecoveredWork(Claim claim, Stamp stamp, long cut, boolean isExactOrder) {
+public record RecoveredWork(
+    Claim claim, Stamp stamp, long cut, boolean isExactOrder, boolean isOrderUnknown) {
 
   /** Returns a timestamp at or below which no successor has committed. */
   long getSuccessorBound() {
     // In the exact order, each write so far had also preceded this work when it last committed.
-    return isResend() && !isExactOrder ? Math.min(stamp.getSequence(), cut) : stamp.getSequence();
+    return (isResend() || isOrderUnknown) && !isExactOrder
+        ? Math.min(stamp.getSequence(), cut)
+        : stamp.getSequence();
   }
 
   public boolean isResend() {
@@ -30,9 +34,11 @@ public record RecoveredWork(Claim claim, Stamp stamp, long cut, boolean isExactO
   /** Returns whether the work of {@code writer}, which is other work, had followed or seen this. */
   boolean hasSuccessor(Writer writer) {
     Stamp other = writer.stamp();
-    return other != null
-        && ((other.getHomeKey() == stamp.getHomeKey() && other.getSequence() > stamp.getSequence())
-            || (isResend() && other.getOrigin() >= claim.getTimestamp()));
+    if (other == null) {
+      return isOrderUnknown;
+    }
+    return (other.getHomeKey() == stamp.getHomeKey() && other.getSequence() > stamp.getSequence())
+        || (isResend() && other.getOrigin() >= claim.getTimestamp());
   }
 
   /** Adds the claim, the stamp and the new fallbacks to the verdict of this work. */

@@ -27,6 +27,13 @@ record SuccessorGuard(
     if (!canHaveSuccessors()) {
       return;
     }
+    if (Objects.requireNonNull(chain.getRecoveredWork()).isOrderUnknown()) {
+      // The summaries of a field's writers have only stamped ones.
+      checkVersions(
+          Fact.ofField(cell.node(), cell.name()),
+          version -> !version.isRelative() || version.writer().kind() != kind);
+      return;
+    }
     long since = getSince();
     for (Writer writer : fieldWriters.listConflicting(cell, kind, since)) {
       checkWriter(writer, cell.node());

@@ -10,6 +10,7 @@ import io.nomadtree.core.codec.TransactionReader;
 import io.nomadtree.core.view.DiscardedFacts;
 import io.nomadtree.core.view.ObservedHash;
 import io.nomadtree.protocol.Add;
+import io.nomadtree.protocol.Claim;
 import io.nomadtree.protocol.Delete;
 import io.nomadtree.protocol.Ensure;
 import io.nomadtree.protocol.ErrorCode;
@@ -19,6 +20,7 @@ import io.nomadtree.protocol.Insert;
 import io.nomadtree.protocol.Move;
 import io.nomadtree.protocol.Operation;
 import io.nomadtree.protocol.SetField;
+import io.nomadtree.protocol.Stamp;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.protocol.Value;
@@ -94,6 +96,7 @@ class GuardsTest {
     final Guards guards = new Guards(tree, tree, chain, allowAll, new CommutingRuns());
     long base = clock;
     int pendingCount;
+    RecoveredWork recoveredWork;
 
     Author(long homeKey) {
       this.homeKey = homeKey;
@@ -129,6 +132,7 @@ class GuardsTest {
               clock,
               "author",
               "author");
+      chain.setRecoveredWork(recoveredWork);
       guards.beginTransaction();
       Verdict.Builder verdict = Verdict.newBuilder().setStatus(VerdictStatus.COMMITTED);
       try {
@@ -351,6 +355,24 @@ class GuardsTest {
     link.getSetBuilder().setValue(Values.ofLiveReference(acme));
     TransactionId unseen = office.commit(link);
     assertRefused(rep.decide(delete), GuardFailure.UNSEEN_CHANGE, unseen);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void unstampedWriteIsASuccessorOnlyIfTheOrderIsUnknown(boolean isOrderUnknown) {
+    long cut = clock;
+    TransactionId stockCount = office.commit(set(acme, 40, null));
+    office.commit(add(bolt, 1));
+    Stamp stamp = Stamp.newBuilder().setHomeKey(rep.homeKey).setSequence(++clock).build();
+    rep.recoveredWork =
+        new RecoveredWork(
+            Claim.getDefaultInstance(), stamp, cut, /* isExactOrder= */ false, isOrderUnknown);
+
+    rep.commit(add(bolt, -1).setIsReplayed(true));
+    Verdict sale = rep.decide(add(acme, -1).setIsReplayed(true));
+
+    assertThat(sale.getConflict().getTransaction().equals(stockCount)).isEqualTo(isOrderUnknown);
+    assertThat(getCount(acme)).isEqualTo(toValue(isOrderUnknown ? 40 : 39));
   }
 
   private static void assertRefused(Verdict verdict, GuardFailure guard, TransactionId cause) {
