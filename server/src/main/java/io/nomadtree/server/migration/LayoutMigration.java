@@ -23,7 +23,7 @@ public final class LayoutMigration {
   private final ShardState state;
 
   /** The store was empty, and later entries follow the one that says so. */
-  private boolean isSkipping;
+  private volatile boolean isSkipping;
 
   private boolean isRunning;
 
@@ -47,11 +47,19 @@ public final class LayoutMigration {
     }
   }
 
-  /** Returns whether the shard has to refuse requests. A restore that still loads pages goes on. */
+  /**
+   * Returns whether the shard has to refuse requests. A restore that still loads pages goes on.
+   * Thread-safe.
+   */
+  public boolean isNeeded() {
+    return !isSkipping
+        && state.getTree().needsMigration()
+        && !state.getEpochs().getState().getIsRestoring();
+  }
+
+  /** Returns {@link #isNeeded}. */
   public boolean startIfNeeded() {
-    if (isSkipping
-        || !state.getTree().needsMigration()
-        || state.getEpochs().getState().getIsRestoring()) {
+    if (!isNeeded()) {
       return false;
     }
     if (!isRunning) {
@@ -72,7 +80,12 @@ public final class LayoutMigration {
           if (writes.isPresent()) {
             append(writes.get(), () -> continueConversion(converter));
           } else {
-            append(LegacyConverter.encodeState(true), () -> isRunning = false);
+            append(
+                LegacyConverter.encodeState(true),
+                () -> {
+                  isRunning = false;
+                  LOGGER.info("Shard {} has converted its tree", leadership.getShardId());
+                });
           }
         },
         failure -> {

@@ -282,6 +282,8 @@ final class ShardLeader {
     }
     if (hasUnfinishedOverride) {
       status.setServing(false).setWaitingFor(StoredOverride.REMEDY);
+    } else if (layoutMigration.isNeeded()) {
+      status.setServing(false).setWaitingFor("the conversion of the data of an earlier release");
     }
     devices.describe(status);
     status.setAwaitsRestore(backups.awaitsRestore());

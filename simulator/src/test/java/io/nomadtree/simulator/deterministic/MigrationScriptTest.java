@@ -9,12 +9,14 @@ import io.nomadtree.core.TransactionIds;
 import io.nomadtree.core.codec.Chunks;
 import io.nomadtree.protocol.CommittedOperation;
 import io.nomadtree.protocol.FindTransactionsRequest;
+import io.nomadtree.protocol.ReplicaStatus;
 import io.nomadtree.protocol.Resolution;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.protocol.VerdictStatus;
 import io.nomadtree.server.auth.Principal;
 import io.nomadtree.server.proto.InspectionRequest;
+import io.nomadtree.server.proto.LayoutState;
 import io.nomadtree.server.proto.ShardRequest;
 import io.nomadtree.server.proto.ShardResponse;
 import io.nomadtree.server.proto.StoredChunk;
@@ -30,6 +32,7 @@ import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** What the leaders conclude from the records of earlier releases. */
@@ -107,6 +110,30 @@ class MigrationScriptTest {
             (node, _) ->
                 node.getReadServices().router().callOwner(NodeId.ROOT.placementKey(), request));
     assertThat(response.getInspection().getMayHaveLegacyIds()).isFalse();
+  }
+
+  @Test
+  void shardDoesNotReportThatItServesDuringItsConversion() {
+    simulation.runFor(10_000);
+    putRecord(1, KeySpace.LAYOUT.getPrefix(), LayoutState.getDefaultInstance().toByteString());
+    simulation.getNodes().forEach(SimulatedNode::kill);
+    simulation.getNodes().forEach(SimulatedNode::start);
+
+    simulation.runUntil(
+        "the conversion to show",
+        10_000,
+        () ->
+            streamReplicasOfShard1()
+                .anyMatch(replica -> replica.getWaitingFor().contains("conversion")));
+    assertThat(streamReplicasOfShard1()).noneMatch(ReplicaStatus::getServing);
+    simulation.runUntil(
+        "the shard to serve",
+        10_000,
+        () -> streamReplicasOfShard1().anyMatch(ReplicaStatus::getServing));
+  }
+
+  private Stream<ReplicaStatus> streamReplicasOfShard1() {
+    return cluster.getReplicas().stream().filter(replica -> replica.getShardId() == 1);
   }
 
   private void putRecord(int shardId, byte[] key, ByteString value) {
