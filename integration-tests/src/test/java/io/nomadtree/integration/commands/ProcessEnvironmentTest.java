@@ -4,13 +4,19 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nomadtree.cli.Main;
+import io.nomadtree.server.cluster.ClusterDirectory;
 import io.nomadtree.server.cluster.LocalCluster;
 import io.nomadtree.server.cluster.LocalClusterOptions;
+import io.nomadtree.server.node.ClusterLayout;
+import io.nomadtree.server.node.NodeConfiguration;
 import java.io.File;
 import java.io.IOException;
+import java.net.ConnectException;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -87,6 +93,35 @@ class ProcessEnvironmentTest {
     }
 
     assertThat(temporaryDirectory).isDirectoryNotContaining("glob:**{rocksdb,library}*");
+  }
+
+  /** The peer port opens before the replicas start, and long before the node listens. */
+  @Test
+  void stopsCleanlyAfterSigtermDuringTheStart() throws Exception {
+    LocalCluster.start(directory, LAYOUT).close();
+    NodeConfiguration configuration = ClusterDirectory.open(directory).readConfiguration(1);
+    Files.delete(configuration.logFile());
+    Process server =
+        createCommand("server", "--config", directory.resolve("node-1/node.json")).start();
+    try {
+      while (!isPeerPortOpen(configuration.resolveMember())) {
+        assertThat(server.waitFor(5, TimeUnit.MILLISECONDS)).isFalse();
+      }
+      server.toHandle().destroy();
+      server.waitFor();
+    } finally {
+      server.destroyForcibly().waitFor();
+    }
+
+    assertThat(configuration.logFile()).content().contains("Stopped");
+  }
+
+  private static boolean isPeerPortOpen(ClusterLayout.Member member) throws IOException {
+    try (Socket _ = new Socket(member.host(), member.peerPort())) {
+      return true;
+    } catch (ConnectException _) {
+      return false;
+    }
   }
 
   /** The importer blocks on standard error, which its bad rows have filled. */

@@ -7,6 +7,8 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
 import java.util.Locale;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -56,10 +58,13 @@ public final class NodeMain {
     int warmUpSeconds = Integer.getInteger(WARM_UP_SECONDS_PROPERTY, DEFAULT_WARM_UP_SECONDS);
     SystemEnvironment environment = new SystemEnvironment();
     environment.setWarmingUp(warmUpSeconds > 0);
-    Node node;
+    // The replicas vote long before the node listens, and from then on need a clean stop.
+    CompletableFuture<Node> started = new CompletableFuture<>();
+    Runtime.getRuntime()
+        .addShutdownHook(new Thread(() -> stopNode(started, environment), "shutdown"));
     try {
       NativeLibraries.loadZstd();
-      node =
+      started.complete(
           Node.start(
               configuration,
               environment,
@@ -69,14 +74,15 @@ public final class NodeMain {
                 if (warmUpSeconds > 0) {
                   new WarmUpRunner(starting, configuration, environment, warmUpSeconds).start();
                 }
-              });
+              }));
     } catch (IOException | RuntimeException e) {
       if (logFile != null) {
         LOGGER.error("Cannot start", e);
       }
       throw e;
+    } finally {
+      started.cancel(/* mayInterruptIfRunning= */ false);
     }
-    Runtime.getRuntime().addShutdownHook(new Thread(() -> stopNode(node), "shutdown"));
     String greeting = "Node " + configuration.nodeId() + " listens on " + configuration.formatUrl();
     LOGGER.info("{}, pid {}", greeting, ProcessHandle.current().pid());
     System.out.println(greeting);
@@ -94,7 +100,18 @@ public final class NodeMain {
     LOGGER.error("Thread {} failed", thread.getName(), failure);
   }
 
-  private static void stopNode(Node node) {
+  /** Waits for the end of the start. A start that has failed has closed the node itself. */
+  private static void stopNode(CompletableFuture<Node> started, SystemEnvironment environment) {
+    if (!started.isDone()) {
+      // The start then no longer waits for the warm-up.
+      environment.setWarmingUp(false);
+    }
+    Node node;
+    try {
+      node = started.join();
+    } catch (CancellationException _) {
+      return;
+    }
     LOGGER.info("Stopping");
     node.close();
     LOGGER.info("Stopped");

@@ -196,7 +196,7 @@ final class ActiveReplica {
     if (idlePeriod == null) {
       rejoin.sendRequests(getLeaderNodeId() != 0);
       if (supervisor != null) {
-        supervisor.tick(session);
+        supervisor.tick(session, rejoin.getStoppedPeers());
       }
       if (driver != null) {
         tickDriver(driver);

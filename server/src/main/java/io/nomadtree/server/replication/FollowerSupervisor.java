@@ -77,11 +77,13 @@ final class FollowerSupervisor {
   }
 
   /** {@code session} is null until the term's first entry is applied. */
-  void tick(@Nullable LeaderSession session) {
+  void tick(@Nullable LeaderSession session, StoppedPeers stoppedPeers) {
     Set<Integer> currentNodeIds = new HashSet<>(Set.of(context.nodeId()));
     for (FollowerTracker follower : driver.getFollowers()) {
       superviseSnapshot(follower);
+      // A change of the voters that relied on a stopping member would void its vouchers.
       if (follower.isCaughtUp()
+          && !stoppedPeers.hasStoppedRecently(follower.getNodeId())
           && follower.getMatchIndex() >= recentCommitIndex
           && follower.getMillisSinceResponse() < RESPONSIVE_MILLIS) {
         currentNodeIds.add(follower.getNodeId());

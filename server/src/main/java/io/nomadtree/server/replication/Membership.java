@@ -19,6 +19,7 @@ final class Membership {
   private @Nullable GroupConfiguration pending;
 
   private long pendingIndex;
+  private long configurationEntryCount;
 
   Membership(GroupPlacement placement) {
     this.placement = placement;
@@ -44,6 +45,11 @@ final class Membership {
   /** Returns the configuration whose majority counts. */
   GroupConfiguration getEffective() {
     return pending == null ? committed : pending;
+  }
+
+  /** Returns how many configurations have become pending, including those that were truncated. */
+  long getConfigurationEntryCount() {
+    return configurationEntryCount;
   }
 
   boolean isVoter(int nodeId) {
@@ -72,6 +78,7 @@ final class Membership {
       if (entry.getConfiguration().getVersion() > committed.getVersion()) {
         pending = entry.getConfiguration();
         pendingIndex = index;
+        configurationEntryCount++;
       }
     }
   }

@@ -35,6 +35,7 @@ final class RejoinProtocol {
   private final ReplicaContext context;
   private final ReplicaLog log;
   private final Membership membership;
+  private final StoppedPeers stoppedPeers;
   private final VoucherIssuer voucherIssuer;
   private final VoucherHolder voucherHolder;
   private RejoinRound round;
@@ -45,8 +46,9 @@ final class RejoinProtocol {
     this.membership = membership;
     this.context = context;
     this.log = log;
+    stoppedPeers = new StoppedPeers(context);
     voucherIssuer = new VoucherIssuer(context, membership);
-    voucherHolder = new VoucherHolder(context, log, membership);
+    voucherHolder = new VoucherHolder(context, log, membership, stoppedPeers);
     round = new RejoinRound(context, membership, this::describeState);
   }
 
@@ -129,10 +131,15 @@ final class RejoinProtocol {
   void updateVouchers(int senderNodeId, ReplicaMessage message) {
     voucherIssuer.observeMessage(senderNodeId, message);
     if (message.hasRequestsVoucher()) {
+      stoppedPeers.recordStop(senderNodeId);
       voucherIssuer.answerRequest(senderNodeId, isCaughtUp() && !voucherHolder.isStopping());
     } else if (message.hasVoucher()) {
       voucherHolder.addAnswer(senderNodeId, message.getVoucher());
     }
+  }
+
+  StoppedPeers getStoppedPeers() {
+    return stoppedPeers;
   }
 
   /** Begins a clean stop. The future need not complete while a member is down. */

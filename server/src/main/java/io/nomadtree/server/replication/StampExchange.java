@@ -75,6 +75,11 @@ final class StampExchange {
     return new TreeSet<>(runNumbersByNodeId.keySet());
   }
 
+  /** Returns a number that rises with each start of the peer's process. */
+  long getPeerRunNumber(int peerNodeId) {
+    return history.getPeerStamp(peerNodeId).getRunNumber();
+  }
+
   /** Call it before any replica gets {@code message}. */
   void checkStamps(int senderNodeId, ReplicaMessage message) {
     // A list of idle groups has no stamps, and so does not count as a check.

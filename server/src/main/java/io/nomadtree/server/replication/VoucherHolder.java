@@ -22,8 +22,9 @@ import java.util.concurrent.CompletableFuture;
  * <ul>
  *   <li>A {@link RejoinRound} needs an answer from every issuer.
  *   <li>An admission needs an entry that a majority commits without the replica. That majority has
- *       an issuer and a node that is none, so entries or acks pass between the two kinds. Only a
- *       change of the voters, which an issuer would have in its log, can avoid that.
+ *       an issuer and a node that is none, so entries or acks pass between the two kinds. A learner
+ *       is in no majority. Only a change of the voters, which an issuer would have in its log, can
+ *       avoid that.
  *   <li>A matching sync marker does not suffice for a disk with vouchers. It needs the answer of
  *       one issuer too.
  *   <li>The vouchers themselves work for only one rejoin round.
@@ -33,6 +34,7 @@ final class VoucherHolder {
   private final ReplicaContext context;
   private final ReplicaLog log;
   private final Membership membership;
+  private final StoppedPeers stoppedPeers;
   private final Map<Integer, Voucher> answersByNodeId = new TreeMap<>();
   private final CompletableFuture<Void> collected = new CompletableFuture<>();
 
@@ -41,7 +43,9 @@ final class VoucherHolder {
 
   private boolean isStopping;
 
-  VoucherHolder(ReplicaContext context, ReplicaLog log, Membership membership) {
+  VoucherHolder(
+      ReplicaContext context, ReplicaLog log, Membership membership, StoppedPeers stoppedPeers) {
+    this.stoppedPeers = stoppedPeers;
     this.context = context;
     this.log = log;
     this.membership = membership;
@@ -77,14 +81,16 @@ final class VoucherHolder {
 
   /**
    * Stores the vouchers only if a reboot would otherwise stop the group, because they make the next
-   * start depend on their issuers. The replica must be caught up, and silent from now on.
+   * start depend on their issuers. After the recent clean stop of another member, those are
+   * probably about to stop too. The replica must be caught up, and silent from now on.
    */
   void storeVouchers() {
     Map<Integer, Long> idsByNodeId = listVoucherIds();
     if (membership.getPending() == null
         && membership.isVoter(context.nodeId())
         && idsByNodeId.size() == getMajoritySize() - 1
-        && idsByNodeId.size() < listPeerNodeIds().size()) {
+        && idsByNodeId.size() < listPeerNodeIds().size()
+        && listPeerNodeIds().stream().noneMatch(stoppedPeers::hasStoppedRecently)) {
       log.setVoucherIds(idsByNodeId);
     }
   }

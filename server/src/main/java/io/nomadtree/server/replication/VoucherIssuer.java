@@ -22,8 +22,12 @@ final class VoucherIssuer {
     /** The nonce of the only rejoin round that may use the voucher, or null before the first. */
     @Nullable Long roundNonce;
 
-    IssuedVoucher(Voucher voucher) {
+    /** A change that is truncated later has still made the earlier acks of a learner count. */
+    final long configurationEntryCount;
+
+    IssuedVoucher(Voucher voucher, long configurationEntryCount) {
       this.voucher = voucher;
+      this.configurationEntryCount = configurationEntryCount;
     }
   }
 
@@ -45,14 +49,16 @@ final class VoucherIssuer {
               .setId(context.environment().nextRandomLong() | 1)
               .setConfigurationVersion(membership.getCommitted().getVersion())
               .build();
-      vouchersByNodeId.put(holderNodeId, new IssuedVoucher(voucher));
+      vouchersByNodeId.put(
+          holderNodeId, new IssuedVoucher(voucher, membership.getConfigurationEntryCount()));
     }
     context.send(holderNodeId, ReplicaMessage.newBuilder().setVoucher(voucher));
   }
 
   /** Call it for each message of the group. */
   void observeMessage(int senderNodeId, ReplicaMessage message) {
-    if (!vouchersByNodeId.isEmpty() && (message.hasAppend() || message.hasAppendAck())) {
+    if (!vouchersByNodeId.isEmpty()
+        && (message.hasAppend() || (message.hasAppendAck() && membership.isVoter(senderNodeId)))) {
       vouchersByNodeId.values().forEach(issued -> issued.heardNodeIds.add(senderNodeId));
     }
   }
@@ -66,6 +72,7 @@ final class VoucherIssuer {
     if (issued == null
         || issued.voucher.getId() != request.getVoucherId()
         || (issued.roundNonce != null && issued.roundNonce != request.getNonce())
+        || issued.configurationEntryCount != membership.getConfigurationEntryCount()
         || issued.voucher.getConfigurationVersion() != membership.getEffective().getVersion()) {
       vouchersByNodeId.remove(holderNodeId);
       return null;

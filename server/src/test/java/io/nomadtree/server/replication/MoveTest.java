@@ -17,6 +17,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Scripted moves of a group that is founded on the nodes 1, 2 and 3. Node 1 leads. */
 class MoveTest {
@@ -178,6 +179,32 @@ class MoveTest {
     assertThat(group.getReplica(1).getEntryCount()).isEqualTo(1);
     assertThat(group.getReplica(1).getStatus().configuration().getVoterNodeIdsList())
         .containsExactly(1, 2, 3);
+  }
+
+  /** The learner keeps up from the start of the stop, or only after it. */
+  @ParameterizedTest
+  @ValueSource(ints = {10, 600})
+  void continuesAfterACleanRebootDuringTheReplacementOfADeadVoter(int learnerDelayMillis) {
+    moveTo(1, 2, 3);
+    simulation.getNode(3).cutPower();
+    group.moveTo(List.of(1, 2, 4));
+    simulation.runUntil(
+        "node 4 to follow",
+        SimulatedCluster.TIMEOUT_MILLIS,
+        () -> group.getReplica(4) != null && group.getReplica(4).getStatus().leaderNodeId() == 1);
+    simulation.getNetwork().block(4, 1);
+    simulation.runFor(MAP_DELAY_MILLIS);
+    assertThat(group.getReplica(1).getStatus().configuration().getVoterNodeIdsList())
+        .containsExactly(1, 2, 3);
+
+    simulation.getNode(2).stopCleanly(() -> {});
+    simulation.runFor(learnerDelayMillis);
+    simulation.getNetwork().heal();
+    simulation.runFor(MAP_DELAY_MILLIS);
+    simulation.getNode(2).cutPower();
+    simulation.getNode(2).start();
+
+    simulation.runUntil("the move to end", SimulatedCluster.TIMEOUT_MILLIS, group::hasConverged);
   }
 
   private void moveTo(Integer... nodeIds) {

@@ -41,6 +41,37 @@ class VoucherTest {
     assertThat(cluster.awaitLeader().getEntryCount()).isEqualTo(30);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {3, 5})
+  void needsOnlyAMajorityAfterAPlannedFullStop(int nodeCount) {
+    startCluster(nodeCount);
+    simulation.getNodes().forEach(node -> stopCleanly(node.getNodeId()));
+
+    simulation.getNodes().stream().limit(nodeCount / 2 + 1).forEach(SimulatedNode::start);
+
+    assertThat(cluster.awaitLeader().getEntryCount()).isEqualTo(10);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void vouchesOnceTheCleanStopOfAnotherMemberIsOver(boolean hasReturned) {
+    startCluster(3);
+    stopCleanly(3);
+    if (hasReturned) {
+      simulation.getNode(3).start();
+      simulation.runFor(5000);
+      simulation.getNode(3).cutPower();
+    } else {
+      simulation.runFor(60_000);
+    }
+
+    stopCleanly(2);
+    rebootWithDisk(2, simulation.getNode(2).copyDisk());
+
+    simulation.runFor(OBSERVATION_MILLIS);
+    cluster.commitEntries(1);
+  }
+
   @Test
   void waitsAfterAPowerLossWhileAMemberIsDead() {
     startCluster(3);
