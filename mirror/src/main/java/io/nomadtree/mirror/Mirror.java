@@ -234,6 +234,8 @@ public final class Mirror {
         } while (batch.size() < MAX_PAGES_PER_TRANSACTION && pages.hasQueuedPage());
         Schema.State expected = Objects.requireNonNull(state);
         if (!expected.equals(schema.lockState())) {
+          // A pooler would discard a connection that closes within a transaction.
+          schema.database().commit();
           throw new StaleStateException();
         }
         commitBatch(schema, applier, batch, expected.timestamp(), clusterId, expected.epoch());
