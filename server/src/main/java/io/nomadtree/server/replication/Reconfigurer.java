@@ -14,9 +14,9 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Moves a leader's group to the target nodes of its placement. A new node first follows as a
- * learner, which no log entry records. It becomes a voter once it has saved its catch-up and keeps
- * up, and only then is a voter removed. A leader that has to go transfers its leadership first.
- * Owned by the group's scheduler.
+ * learner, which no log entry records. It becomes a voter once all learners have saved their
+ * catch-up and keep up, and only then is a voter removed. A leader that has to go transfers its
+ * leadership first. Owned by the group's scheduler.
  */
 final class Reconfigurer {
   private static final Logger LOGGER = LoggerFactory.getLogger(Reconfigurer.class);
@@ -53,15 +53,13 @@ final class Reconfigurer {
     List<Integer> surplus = subtract(voters, targets);
     driver.setLearners(learners);
     if (!learners.isEmpty()) {
-      learners.stream()
-          .filter(currentNodeIds::contains)
-          .findFirst()
-          .ifPresent(
-              learner ->
-                  propose(
-                      session,
-                      Stream.concat(voters.stream(), Stream.of(learner)).toList(),
-                      currentNodeIds));
+      // Until the last copy has ended, two of four voters could be in one zone.
+      if (currentNodeIds.containsAll(learners)) {
+        propose(
+            session,
+            Stream.concat(voters.stream(), Stream.of(learners.getFirst())).toList(),
+            currentNodeIds);
+      }
     } else if (surplus.contains(context.nodeId())) {
       targets.stream()
           .filter(nodeId -> currentNodeIds.contains(nodeId) && !driver.isWarmingUp(nodeId))

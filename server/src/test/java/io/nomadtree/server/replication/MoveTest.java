@@ -181,6 +181,21 @@ class MoveTest {
         .containsExactly(1, 2, 3);
   }
 
+  @Test
+  void promotesNoLearnerWhileAnotherOneCopies() {
+    Simulation other = new Simulation(1);
+    MovingGroup moving = new MovingGroup(other, 6, List.of(1, 2, 3));
+    other.runFor(MAP_DELAY_MILLIS);
+    other.getNetwork().isolate(6);
+    moving.moveTo(List.of(4, 5, 6));
+    other.runFor(4 * MAP_DELAY_MILLIS);
+    assertThat(moving.getReplica(1).getStatus().configuration().getVoterNodeIdsList())
+        .containsExactly(1, 2, 3);
+
+    other.getNetwork().heal();
+    other.runUntil("the move to end", SimulatedCluster.TIMEOUT_MILLIS, moving::hasConverged);
+  }
+
   /** The learner keeps up from the start of the stop, or only after it. */
   @ParameterizedTest
   @ValueSource(ints = {10, 600})
