@@ -192,7 +192,7 @@ In this script the gap changes the status too. The server lets the addition wait
 5. The office ensures `/east/survivor/contact` and its parent, and the server retries the addition.
 
 In a trial, `Forwarding.follow` also collected the live nodes on the path, and `SuccessorSearch` applied `checkUse` to them. The seed and the script then passed, and so did 500 seeds each
-of `ConflictScenario` and `ReorderScenario` from 70201400. Only this seed among them reached the case. The change is not applied: it makes the checker accept a verdict that it rejects now, and has had no review.
+of `ConflictScenario` and `ReorderScenario` from 70201400. Only this seed among them reached the case. The checker of 0.5.0 has that change, and `ForwardedResendScriptTest` the script.
 
 ## A forwarded ensure and its namesake
 
@@ -206,4 +206,7 @@ After the restore the move returned first, so the `ensure` created a new child, 
 400 of `ArchiveScenario`, 300 of `OrderScenario` and 100 storms. The first few thousand had run before the last fix. None had a silent difference. Of 42,175 resent orders, 28 waited for a person.
 
 One failed. In conflict 80021370, after a restore, a store that had a copy used an ensured node whose creator, its own earlier transaction, had been refused. The node never existed, so the work rightly failed. But its verdict is
-`GUARD_FALSE_AT_BASE`, although the device had checked that guard. Whether the device's view or the named cause is wrong is **not diagnosed**.
+`GUARD_FALSE_AT_BASE`, although the device had checked that guard. A later reading of its history suggests this cause, which no script has confirmed.
+The ensure had committed in the lost epoch, so the view rightly showed the node, and the later work did not count it as pending. The copy still had the ensure as pending, and uploaded it first, without a claim.
+It was refused as ordinary work. A predecessor that failed without a claim does not make a view lost, and one that was not pending cannot be named. It is **not fixed**: a device that has
+received that refusal uploads the same bytes, and its view is right.

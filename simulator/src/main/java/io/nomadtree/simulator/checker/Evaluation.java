@@ -455,6 +455,7 @@ final class Evaluation {
     Forwarding forwarding = Forwarding.follow(node);
     passedNodesByNamedId.put(node.getId(), forwarding.passedNodes());
     counterparts.addAll(forwarding.counterparts());
+    lookups.addAll(forwarding.lookups());
     ModelNode reopenable = chain.isRecovered() ? forwarding.findMergedEnsuredNode() : null;
     if (reopenable != null) {
       noteUnavailable(node.getId());
@@ -472,7 +473,6 @@ final class Evaluation {
       requirements.add(new Requirement(target, childName, permission, alternative));
     }
     merges.add(ending.write());
-    lookups.addAll(forwarding.lookups());
     addRedirect(node.getId(), target.getId());
     return target;
   }

@@ -37,6 +37,7 @@ final class SuccessorSearch {
     }
     evaluation.getRedirects().stream().map(Redirect::getTo).forEach(search::checkUse);
     for (Forwarding.Lookup lookup : evaluation.getLookups()) {
+      search.checkUse(lookup.parent().getId());
       search.checkChildren(
           lookup.parent(), position -> position.holdsName(lookup.parent(), lookup.name()));
     }

@@ -61,6 +61,22 @@ class ForwardedResendScriptTest extends ScriptedTestBase {
     assertInboxIsEmpty();
   }
 
+  @Test
+  void waitsIfASuccessorHasEndedALiveNodeOnItsPath() {
+    NodeId target = shareEnsured(east, "survivor");
+    BackupOperator.Backup backup = createBackup();
+    TransactionId addition = commit(rep, tx -> tx.add(contact, "count", 1));
+    TransactionId delete = commit(rep, tx -> tx.delete(target));
+    restoreAndSyncInOrder(backup, office);
+    commit(office, tx -> tx.merge(acme, target));
+    syncInOrder(rep, office);
+
+    commit(office, tx -> tx.ensure(tx.ensure(east, "survivor"), "contact"));
+    fleet.awaitServerRetries();
+
+    assertWaitsFor(addition, delete);
+  }
+
   private BackupOperator.Backup queueBehindMerge(Work work) {
     share(
         tx -> {
