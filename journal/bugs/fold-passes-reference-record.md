@@ -17,6 +17,7 @@
   - Letting only the compactor count locks for reading. That leaves two notions of a pending record, and erasures and reverts read references through the gate.
 - **Cost:** a download of a partition now also waits for, or pushes, the prepared orders that have live references into it. Pinned references write no record. Each head of 0.4.0 is
   written once more, after one scan of its records. Neither was measured.
+- **The repair, on real processes:** the script's orders ran on 0.4.0, and the deletes after a restart. With 0.4.0 again, 22 of 3,200 deletes committed, and with this release none, in one run each.
 - **Not repaired:** a delete that 0.4.0 has wrongly committed stays committed.
 - **Tests:** `FoldScenario` fails in 7 of its first 20 seeds without the fix. Its first version failed in none of 18: most of its nodes had no latency, and a fifth of its commits held a lock for writing.
   `LateRecordTest` has the heads of 0.4.0 and the late record, and `PackedLocksTest` the locks of a 0.4.0 coordinator.
