@@ -17,7 +17,17 @@ from pathlib import Path
 from typing import Callable
 
 from cluster import NODE_IDS, Cluster, FaultInjector, Json, print_progress
-from comparison import INDEXES, TABLES, Tree, check_forgeries, compare_index, compare_table, list_indexed_nodes, read_export, read_json_lines
+from comparison import (
+    INDEXES,
+    TABLES,
+    Tree,
+    check_forgeries,
+    compare_index,
+    compare_table,
+    list_indexed_nodes,
+    read_export,
+    read_json_lines,
+)
 
 SCRIPT_DIRECTORY = Path(__file__).resolve().parent
 
@@ -58,21 +68,24 @@ class FaultCheck:
         thread.start()
         return thread
 
-    def list_mirror_arguments(self) -> list[object]:
+    def list_mirror_arguments(self) -> list[str | Path]:
         return ["mirror", "--mapping", SCRIPT_DIRECTORY / "tables.json", "--to", self.options.database]
 
     def restart_mirror(self) -> None:
         self.stop_mirror()
         with (self.directory / "mirror.log").open("a") as log:
             self.mirror_log_offset = log.tell()
-            self.mirror = subprocess.Popen([self.options.command, *self.list_mirror_arguments(), "--follow", "--cluster", self.cluster.directory],
-                                           stdout=log, stderr=log)
+            self.mirror = subprocess.Popen(
+                [self.options.command, *self.list_mirror_arguments(), "--follow", "--cluster", self.cluster.directory],
+                stdout=log,
+                stderr=log,
+            )
         self.counts["starts of the mirror"] += 1
 
     def stop_mirror(self) -> None:
         """A mirror may exit only with the error of a cluster that is down at its start, and with no output before it."""
         if self.mirror and self.mirror.poll() is not None:
-            output = (self.directory / "mirror.log").read_bytes()[self.mirror_log_offset:].decode()
+            output = (self.directory / "mirror.log").read_bytes()[self.mirror_log_offset :].decode()
             if self.mirror.returncode != 1 or not output.startswith("nomadtree: the cluster is unavailable at the start: "):
                 self.report_violations([f"the mirror exited by itself with code {self.mirror.returncode}: {output[-1000:]}"])
         if self.mirror:
@@ -87,7 +100,9 @@ class FaultCheck:
         return pages[0]["timestamp"], [match for page in pages for match in page["matches"]]
 
     def read_territory(self, path: str, timestamp: str) -> Tree:
-        return Tree((node for page in self.cluster.list_pages("/v1/nodes", node=path, at=timestamp, depth=2) for node in page["nodes"]), path)
+        return Tree(
+            (node for page in self.cluster.list_pages("/v1/nodes", node=path, at=timestamp, depth=2) for node in page["nodes"]), path
+        )
 
     def probe_index(self) -> None:
         """Queries a value that one territory has just had, and compares the matches with a read of their timestamp."""
@@ -99,8 +114,10 @@ class FaultCheck:
 
     def probe_rules(self) -> None:
         """A rep may only subtract from stock. A resend gets the same verdict."""
-        request = {"idempotencyKey": uuid.uuid4().hex,
-                   "operations": [{"op": "add", "node": "/stock/warehouse-0/sku-0", "field": "available", "delta": 1}]}
+        request = {
+            "idempotencyKey": uuid.uuid4().hex,
+            "operations": [{"op": "add", "node": "/stock/warehouse-0/sku-0", "field": "available", "delta": 1}],
+        }
         token = (self.directory / "rep.token").read_text().strip()
         first, second = (self.cluster.send_request("/v1/transact", request, token) | {"archived": None} for _ in range(2))
         if first.get("error", {}).get("code") != "RULE_VIOLATED" or first != second:
@@ -112,14 +129,22 @@ class FaultCheck:
         """Dumps the mirror's tables in one SQL transaction."""
         directory = self.directory / f"sample-{time.strftime('%H%M%S')}"
         directory.mkdir()
-        script = "".join(f"\\o {directory}/{table}.jsonl\nSELECT to_json(t) FROM nomadtree.{table} t;\n" for table in ["nomadtree_mirror", *TABLES])
-        subprocess.run([self.options.psql, "-qAt", "-v", "ON_ERROR_STOP=1", "-v", "FETCH_COUNT=10000", self.options.database], check=True, text=True,
-                       input=f"BEGIN ISOLATION LEVEL REPEATABLE READ;\n{script}COMMIT;\n")
+        script = "".join(
+            f"\\o {directory}/{table}.jsonl\nSELECT to_json(t) FROM nomadtree.{table} t;\n" for table in ["nomadtree_mirror", *TABLES]
+        )
+        subprocess.run(
+            [self.options.psql, "-qAt", "-v", "ON_ERROR_STOP=1", "-v", "FETCH_COUNT=10000", self.options.database],
+            check=True,
+            text=True,
+            input=f"BEGIN ISOLATION LEVEL REPEATABLE READ;\n{script}COMMIT;\n",
+        )
         self.samples.append(directory)
         return directory
 
     def read_mirror_timestamp(self) -> bytes:
-        return subprocess.check_output([self.options.psql, "-qAtc", "SELECT timestamp FROM nomadtree.nomadtree_mirror", self.options.database])
+        return subprocess.check_output(
+            [self.options.psql, "-qAtc", "SELECT timestamp FROM nomadtree.nomadtree_mirror", self.options.database]
+        )
 
     def sample_and_kill_mirror(self) -> None:
         """Waits for two commits of the mirror. With a fixed interval, a starved mirror would never finish a batch."""
@@ -128,7 +153,7 @@ class FaultCheck:
             while self.read_mirror_timestamp() == timestamp:
                 if self.has_ended.wait(0.5):
                     return
-                if self.mirror.poll() is not None:
+                if self.mirror and self.mirror.poll() is not None:
                     self.restart_mirror()
             self.has_ended.wait(3)
         self.record_sample()
@@ -142,8 +167,11 @@ class FaultCheck:
         page = {"cursor": state["cursor"], "events": [], "hasMore": True}
         while page["hasMore"] and not page["events"]:
             page = self.cluster.send_request("/v1/feed", cursor=page["cursor"], limit=1)
-        timestamp = (f"{int(page['events'][0]['timestamp'], 16) - 1:016x}" if page["events"]
-                     else self.cluster.send_request("/v1/tree", node="/", depth=0, at="latest")["timestamp"])
+        timestamp = (
+            f"{int(page['events'][0]['timestamp'], 16) - 1:016x}"
+            if page["events"]
+            else self.cluster.send_request("/v1/tree", node="/", depth=0, at="latest")["timestamp"]
+        )
         self.cluster.run_command("export", "/", directory / "export.jsonl", "--timestamp", timestamp)
         tree = read_export(directory / "export.jsonl")
         rows = {name: list(read_json_lines(directory / f"{name}.jsonl")) for name in TABLES}
@@ -172,16 +200,30 @@ class FaultCheck:
 
     def check_archive(self, export_file: Path) -> None:
         """Destroys the cluster and restores its archive."""
-        if not self.cluster.send_request("/v1/transact", {"idempotencyKey": "last", "operations": [
-                {"op": "expect", "node": "/stock", "field": "absent", "equals": None}]}).get("archived"):
+        if not self.cluster.send_request(
+            "/v1/transact",
+            {"idempotencyKey": "last", "operations": [{"op": "expect", "node": "/stock", "field": "absent", "equals": None}]},
+        ).get("archived"):
             self.report_violations(["the idle cluster's archive does not catch up"])
         self.cluster.stop()
         for node_id in NODE_IDS:
             shutil.rmtree(self.injector.get_data_directory(node_id))
         restored = Cluster(self.options.command, self.directory / "restored", self.options.base_port + 100)
         try:
-            restored.run_command("cluster", "start", "--shards", 3, "--base-port", restored.base_port, "--for-restore", "--keys-from",
-                                 self.cluster.directory, "--archive", self.cluster.directory / "archive", "--jvm-option=-Dnomadtree.warmUpSeconds=0")
+            restored.run_command(
+                "cluster",
+                "start",
+                "--shards",
+                3,
+                "--base-port",
+                restored.base_port,
+                "--for-restore",
+                "--keys-from",
+                self.cluster.directory,
+                "--archive",
+                self.cluster.directory / "archive",
+                "--jvm-option=-Dnomadtree.warmUpSeconds=0",
+            )
             restored.run_command("restore", self.cluster.directory / "archive")
             restored.run_command("export", "/", self.directory / "restored.jsonl")
         finally:
@@ -189,8 +231,12 @@ class FaultCheck:
         with export_file.open() as expected, (self.directory / "restored.jsonl").open() as actual:
             # The first line has the timestamp, which a restore raises.
             pairs = itertools.islice(itertools.zip_longest(expected, actual), 1, None)
-            self.report_violations([f"the restored export has {pair[1]}, expected {pair[0]}"
-                                    for pair in itertools.islice((pair for pair in pairs if pair[0] != pair[1]), 1)])
+            self.report_violations(
+                [
+                    f"the restored export has {pair[1]}, expected {pair[0]}"
+                    for pair in itertools.islice((pair for pair in pairs if pair[0] != pair[1]), 1)
+                ]
+            )
 
     def run_simulator(self) -> None:
         (self.directory / "seed.json").write_text(json.dumps({"seed": self.options.seed}))
@@ -198,9 +244,26 @@ class FaultCheck:
         storm_file, loaded_file, report_file = (self.directory / name for name in ("storm", "loaded", "report.json"))
         with (self.directory / "simulator.log").open("w") as log:
             simulator = subprocess.Popen(
-                [self.options.command, "simulate", *(f"--workload={file}" for file in workloads), "--cluster", self.cluster.directory,
-                 "--report", report_file, "--work-dir", self.directory / "simulator", "--after-load", f"touch '{loaded_file}'",
-                 "--before-storm", f"touch '{storm_file}'", "--after-storm", f"rm '{storm_file}'"], stdout=log, stderr=log)
+                [
+                    self.options.command,
+                    "simulate",
+                    *(f"--workload={file}" for file in workloads),
+                    "--cluster",
+                    self.cluster.directory,
+                    "--report",
+                    report_file,
+                    "--work-dir",
+                    self.directory / "simulator",
+                    "--after-load",
+                    f"touch '{loaded_file}'",
+                    "--before-storm",
+                    f"touch '{storm_file}'",
+                    "--after-storm",
+                    f"rm '{storm_file}'",
+                ],
+                stdout=log,
+                stderr=log,
+            )
         try:
             while simulator.poll() is None:
                 if loaded_file.exists():
@@ -240,11 +303,17 @@ class FaultCheck:
         self.cluster.restart_exited_nodes()
         self.check_archive(self.samples[-1] / "export.jsonl")
         self.report_violations(self.cluster.unexpected_exits)
-        self.report_violations([f"the fault {name} was never injected; use more devices" for name, count in self.injector.counts.items() if not count])
+        self.report_violations(
+            [f"the fault {name} was never injected; use more devices" for name, count in self.injector.counts.items() if not count]
+        )
 
     def count_logged_errors(self) -> collections.Counter[str]:
-        return collections.Counter(re.sub(r"\d+", "N", line.partition("ERROR")[2].strip())[:160]
-                                   for file in self.directory.glob("*/node-*/node.log*") for line in file.open() if " ERROR " in line)
+        return collections.Counter(
+            re.sub(r"\d+", "N", line.partition("ERROR")[2].strip())[:160]
+            for file in self.directory.glob("*/node-*/node.log*")
+            for line in file.open()
+            if " ERROR " in line
+        )
 
 
 def main() -> int:

@@ -38,8 +38,18 @@ class Cluster:
             return subprocess.run([self.command, *map(str, arguments), "--data-dir", self.directory], check=check, stdout=log, stderr=log)
 
     def start(self) -> None:
-        self.run_command("cluster", "init", "--hosts", ",".join(["127.0.0.1"] * len(NODE_IDS)), "--shards", 8,
-                         "--base-port", self.base_port, "--archive", self.directory / "archive")
+        self.run_command(
+            "cluster",
+            "init",
+            "--hosts",
+            ",".join(["127.0.0.1"] * len(NODE_IDS)),
+            "--shards",
+            8,
+            "--base-port",
+            self.base_port,
+            "--archive",
+            self.directory / "archive",
+        )
         relay_ports = itertools.count(self.base_port + 10)
         for node_id in NODE_IDS:
             file = self.directory / f"node-{node_id}/node.json"
@@ -49,7 +59,8 @@ class Cluster:
                 if peer["id"] != node_id:
                     target_port, peer["peerPort"] = peer["peerPort"], next(relay_ports)
                     self.relays[node_id, peer["id"]] = subprocess.Popen(
-                        [sys.executable, Path(__file__).with_name("relay.py"), str(peer["peerPort"]), str(target_port)])
+                        [sys.executable, Path(__file__).with_name("relay.py"), str(peer["peerPort"]), str(target_port)]
+                    )
             file.write_text(json.dumps(configuration))
             self.start_node(node_id)
         deadline = time.monotonic() + 120
@@ -65,8 +76,12 @@ class Cluster:
     def start_node(self, node_id: int) -> None:
         directory = self.directory / f"node-{node_id}"
         with (directory / "node.out").open("a") as log:
-            self.nodes[node_id] = subprocess.Popen([self.command, "server", "--config", directory / "node.json"], stdout=log, stderr=log,
-                                                   env=os.environ | {"NOMADTREE_JAVA_OPTS": NODE_JVM_OPTIONS})
+            self.nodes[node_id] = subprocess.Popen(
+                [self.command, "server", "--config", directory / "node.json"],
+                stdout=log,
+                stderr=log,
+                env=os.environ | {"NOMADTREE_JAVA_OPTS": NODE_JVM_OPTIONS},
+            )
 
     def restart_exited_nodes(self) -> None:
         for node_id, process in self.nodes.items():
@@ -81,7 +96,7 @@ class Cluster:
         connection = http.client.HTTPSConnection("127.0.0.1", self.base_port + node_id - 1, timeout=20, context=context)
         token = token or (self.directory / "admin.token").read_text().strip()
         try:
-            connection.request("POST" if body else "GET", target, body and json.dumps(body), {"Authorization": f"Bearer {token}"})
+            connection.request("POST" if body else "GET", target, json.dumps(body) if body else None, {"Authorization": f"Bearer {token}"})
             response = connection.getresponse()
             return response.status, response.read()
         except (OSError, http.client.HTTPException) as error:
@@ -97,10 +112,10 @@ class Cluster:
             if status < 500 and status != 429:
                 return json.loads(reply, parse_float=decimal.Decimal)
             if time.monotonic() > deadline:
-                raise TimeoutError(f"{target} got HTTP status {status} for {REQUEST_TIMEOUT_SECONDS} s: {reply}")
+                raise TimeoutError(f"{target} got HTTP status {status} for {REQUEST_TIMEOUT_SECONDS} s: {reply!r}")
             time.sleep(0.2)
 
-    def list_pages(self, route: str, **parameters: object) -> Iterator[Json]:
+    def list_pages(self, route: str, **parameters: Any) -> Iterator[Json]:
         page = self.send_request(route, **parameters)
         yield page
         while page.get("nextPageToken"):
@@ -125,8 +140,18 @@ class FaultInjector:
     def __init__(self, cluster: Cluster, seed: int):
         self.cluster, self.random = cluster, random.Random(seed)
         self.old_disk_node_id = self.random.choice(NODE_IDS)
-        faults = [self.pause_node, self.kill_node, self.isolate_node, self.restore_old_disk, self.cut_link,
-                  self.empty_disk, self.pause_node, self.kill_all_nodes, self.isolate_node, self.stop_node]
+        faults = [
+            self.pause_node,
+            self.kill_node,
+            self.isolate_node,
+            self.restore_old_disk,
+            self.cut_link,
+            self.empty_disk,
+            self.pause_node,
+            self.kill_all_nodes,
+            self.isolate_node,
+            self.stop_node,
+        ]
         self.faults = itertools.cycle(faults)
         self.rejoining_node_id: int | None = None
         self.counts = dict.fromkeys((fault.__name__ for fault in faults), 0)

@@ -19,9 +19,9 @@ class Index(NamedTuple):
 
 INDEXES = {
     "phone": Index("/territories/*/*/*", "phone", "text", " "),
-    "balance": Index("/territories/*/*", "balance", "number", -10**12),
+    "balance": Index("/territories/*/*", "balance", "number", -(10**12)),
     "status": Index("/territories/*/*/orders/*", "status", "text", " "),
-    "total": Index("/territories/*/*/orders/*", "total", "number", -10**12),
+    "total": Index("/territories/*/*/orders/*", "total", "number", -(10**12)),
 }
 
 
@@ -32,14 +32,19 @@ class Tree:
         root_ancestors = tuple({"name": name} for name in root_path.split("/")[1:] if name)
         self.paths: dict[str, tuple[Json, ...]] = {}
         for node in nodes:
-            self.paths[node["id"]] = (*self.paths[node["parent"]], node) if self.paths else (*root_ancestors[:-1], node)[:len(root_ancestors)]
+            self.paths[node["id"]] = (
+                (*self.paths[node["parent"]], node) if self.paths else (*root_ancestors[:-1], node)[: len(root_ancestors)]
+            )
 
     def list_matches(self, pattern: str) -> Iterator[tuple[Json, ...]]:
         """Yields the path of each matching node, as the nodes below the root."""
         segments = pattern.split("/")[1:]
         names = [(depth, segment) for depth, segment in enumerate(segments) if segment[0] not in "*{"]
-        return (path for path in self.paths.values()
-                if len(path) == len(segments) and all(path[depth].get("name") == name for depth, name in names))
+        return (
+            path
+            for path in self.paths.values()
+            if len(path) == len(segments) and all(path[depth].get("name") == name for depth, name in names)
+        )
 
 
 def read_json_lines(file: Path) -> Iterator[Any]:
@@ -54,7 +59,9 @@ def read_export(file: Path) -> Tree:
 def list_differences(subject: str, expected: list[Json], actual: list[Json]) -> list[str]:
     for position, (expected_item, actual_item) in enumerate(zip(expected + [None], actual + [None])):
         if expected_item != actual_item:
-            return [f"{subject} has {len(actual)} items, expected {len(expected)}; item {position} is {actual_item}, expected {expected_item}"]
+            return [
+                f"{subject} has {len(actual)} items, expected {len(expected)}; item {position} is {actual_item}, expected {expected_item}"
+            ]
     return []
 
 
@@ -95,15 +102,24 @@ def list_forgeries(items: list[Json], field_holder: str | None, field: str) -> d
     """Returns copies of `items` with one error each. The item's key `field_holder`, or else the item, has `field`."""
     first, rest = items[0], items[1:]
     changed = first | ({field_holder: first[field_holder] | {field: "forged"}} if field_holder else {field: "forged"})
-    return {"a missing item": rest, "a repeated item": [first, *items], "a wrong value": [changed, *rest],
-            "an item that the tree lacks": [*items, first | {"id": "f" * 40}],
-            "a wrong parent": [first | {"parent" if field_holder else "parent_id": "f" * 40}, *rest],
-            **({"a wrong order": [*rest, first]} if field_holder else {})}
+    return {
+        "a missing item": rest,
+        "a repeated item": [first, *items],
+        "a wrong value": [changed, *rest],
+        "an item that the tree lacks": [*items, first | {"id": "f" * 40}],
+        "a wrong parent": [first | {"parent" if field_holder else "parent_id": "f" * 40}, *rest],
+        **({"a wrong order": [*rest, first]} if field_holder else {}),
+    }
 
 
 def check_forgeries(tree: Tree, rows: list[Json], matches: list[Json]) -> list[str]:
     """Plants errors in correct rows of `accounts` and matches of `balance`, and returns those that are not reported."""
-    return [f"the comparison accepts a table with {error}" for error, forged in list_forgeries(rows, None, "balance").items()
-            if not compare_table(tree, "accounts", forged)] + [
-            f"the comparison accepts an index with {error}" for error, forged in list_forgeries(matches, "fields", "balance").items()
-            if not compare_index(tree, "balance", forged)]
+    return [
+        f"the comparison accepts a table with {error}"
+        for error, forged in list_forgeries(rows, None, "balance").items()
+        if not compare_table(tree, "accounts", forged)
+    ] + [
+        f"the comparison accepts an index with {error}"
+        for error, forged in list_forgeries(matches, "fields", "balance").items()
+        if not compare_index(tree, "balance", forged)
+    ]
