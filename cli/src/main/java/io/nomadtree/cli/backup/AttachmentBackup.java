@@ -1,14 +1,20 @@
 package io.nomadtree.cli.backup;
 
 import io.nomadtree.core.NomadtreeException;
+import io.nomadtree.server.archive.ArchiveNames;
 import io.nomadtree.server.attachment.AttachmentCopier;
 import io.nomadtree.server.attachment.UploadName;
 import io.nomadtree.server.objectstore.DirectoryObjectStore;
 import io.nomadtree.server.objectstore.ObjectStore;
 import io.nomadtree.server.objectstore.ObjectStoreLocation;
 import io.nomadtree.server.restore.Awaiter;
+import io.nomadtree.server.runtime.Failures;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import picocli.CommandLine;
 
 /**
@@ -16,10 +22,22 @@ import picocli.CommandLine;
  * neither the others nor the tree.
  */
 record AttachmentBackup(CommandLine command) {
-  void backUp(ClusterConnection cluster, Path directory) {
+  private static final Duration HEADER_TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
+
+  /** Returns a phrase for each part of the attachments that it could not copy. */
+  List<String> backUp(ObjectStore source, Path directory) {
+    Queue<String> losses = new ConcurrentLinkedQueue<>();
+    AttachmentCopier copier = new AttachmentCopier(damage -> losses.add(Failures.describe(damage)));
     try (ObjectStore target = new DirectoryObjectStore(directory)) {
-      printCount("Copied", createCopier().copyAll(new ClusterObjects(cluster), target));
+      printCount("Copied", copier.copyAll(source, target));
+    } catch (NomadtreeException e) {
+      if (!e.isTransient()) {
+        throw e;
+      }
+      losses.add("the copy of the attachments has ended early: " + e.getMessage());
     }
+    return List.copyOf(losses);
   }
 
   /** Throws if any attachment is damaged. */
@@ -38,23 +56,21 @@ record AttachmentBackup(CommandLine command) {
   }
 
   /** Call it once the cluster serves, so that devices do not wait for the copy. */
-  void restore(ObjectStore source, ObjectStoreLocation location, ClusterConnection cluster)
-      throws IOException {
+  void restore(
+      ObjectStore source, ObjectStoreLocation location, ClusterConnection cluster, int epoch)
+      throws IOException, InterruptedException {
     if (Awaiter.BLOCKING.await(source.listDirectory(UploadName.DIRECTORY)).isEmpty()) {
       return;
     }
     String hint = "'nomadtree attachments copy " + location.location() + "'";
-    String target = cluster.createServer().getStatus().getArchiveLocation();
-    if (target.isEmpty()) {
+    if (cluster.createServer().getStatus().getArchiveLocation().isEmpty()) {
       command
           .getErr()
           .println(
               "warning: the cluster has no archive, so it lacks the attachments; set one, and run "
                   + hint);
-    } else if (!target.equals(
-        location.isS3()
-            ? location.location()
-            : Path.of(location.location()).toAbsolutePath().normalize().toString())) {
+    } else if (!isArchiveOf(source, epoch)) {
+
       command.getOut().println("Copying the attachments. If that is interrupted, run " + hint);
       command.getOut().flush();
       try {
@@ -63,6 +79,21 @@ record AttachmentBackup(CommandLine command) {
         throw new IOException("the cluster serves, but lacks attachments: " + e.getMessage(), e);
       }
     }
+  }
+
+  /**
+   * Two stores can have the same location, on different servers. The restored cluster writes the
+   * header of its epoch only to its own. If that comes late, the copy skips all attachments.
+   */
+  private static boolean isArchiveOf(ObjectStore source, int epoch) throws InterruptedException {
+    long deadlineNanos = System.nanoTime() + HEADER_TIMEOUT.toNanos();
+    while (Awaiter.BLOCKING.await(source.getObject(ArchiveNames.getHeaderName(epoch))).isEmpty()) {
+      if (System.nanoTime() - deadlineNanos >= 0) {
+        return false;
+      }
+      Thread.sleep(POLL_INTERVAL);
+    }
+    return true;
   }
 
   private AttachmentCopier createCopier() {

@@ -10,9 +10,12 @@ import io.nomadtree.server.backup.BackupService;
 import io.nomadtree.server.backup.BackupWriter;
 import io.nomadtree.server.proto.BackupRequest;
 import io.nomadtree.server.restore.Awaiter;
+import io.nomadtree.server.restore.RestorePlan;
+import io.nomadtree.server.rpc.ClusterVersion;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -57,14 +60,24 @@ public final class BackupCommand implements Callable<Integer> {
           Awaiter.BLOCKING.await(
               new BackupWriter(client, cluster.getExecutor(), directory::appendPage)
                   .writeBackup(cluster::readCurrentTimestamp));
-      new AttachmentBackup(spec.commandLine()).backUp(cluster, outputDirectory);
+      List<String> losses =
+          new AttachmentBackup(spec.commandLine())
+              .backUp(new ClusterObjects(cluster), outputDirectory);
+      // Release 0.4.0 refuses a manifest with the list, and a rollback can still need this backup.
+      AttachmentList attachments =
+          losses.isEmpty()
+                  && cluster.createServer().getStatus().getMap().getActiveClusterVersion()
+                      < ClusterVersion.RELEASE_0_5
+              ? null
+              : AttachmentList.write(outputDirectory, losses);
       Manifest manifest =
           directory.writeManifest(
               Manifest.create(
-                  snapshot.timestamp(),
-                  cluster.readDate(snapshot.timestamp()),
-                  snapshot.horizon(),
-                  snapshot.epochs()),
+                      snapshot.timestamp(),
+                      cluster.readDate(snapshot.timestamp()),
+                      snapshot.horizon(),
+                      snapshot.epochs())
+                  .withAttachments(attachments),
               /* tail= */ null);
       if (!isCopyOnly) {
         recordBackup(client, manifest);
@@ -72,6 +85,11 @@ public final class BackupCommand implements Callable<Integer> {
       spec.commandLine()
           .getOut()
           .println("Backed up " + manifest.formatSummary() + ", to " + outputDirectory);
+      if (!losses.isEmpty()) {
+        throw new IOException(
+            "the backup has the whole tree, which 'restore --accept-loss' loads, but it can lack attachments: "
+                + RestorePlan.formatLosses(losses));
+      }
     }
     return ExitCode.OK;
   }

@@ -7,7 +7,9 @@ import io.nomadtree.client.connection.ClientOptions;
 import io.nomadtree.core.Timeline;
 import io.nomadtree.protocol.ReadRequest;
 import io.nomadtree.server.backup.BackupClient;
+import io.nomadtree.server.proto.BackupRequest;
 import io.nomadtree.server.proto.BackupResponse;
+import io.nomadtree.server.rpc.KeyRange;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -43,7 +45,17 @@ final class ClusterConnection implements AutoCloseable {
   /** Yields a timestamp that covers every acknowledged commit. */
   CompletableFuture<Long> readCurrentTimestamp() {
     ReadRequest root = ReadRequest.newBuilder().setPath("/").setDepth(0).build();
-    return CompletableFuture.supplyAsync(() -> createServer().readPage(root).getTimestamp(), pool);
+    return createClient()
+        .callAllShards(KeyRange.ALL, BackupRequest.newBuilder().setReadState(true))
+        .thenApplyAsync(
+            shards ->
+                shards.stream().anyMatch(shard -> shard.response().getHasStopped())
+                    ? shards.stream()
+                        .mapToLong(shard -> shard.response().getClock())
+                        .max()
+                        .orElseThrow()
+                    : createServer().readPage(root).getTimestamp(),
+            pool);
   }
 
   Instant readDate(long timestamp) {

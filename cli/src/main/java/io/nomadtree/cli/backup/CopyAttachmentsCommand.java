@@ -4,8 +4,10 @@ import io.nomadtree.cli.ConnectionOptions;
 import io.nomadtree.server.objectstore.DirectoryObjectStore;
 import io.nomadtree.server.objectstore.ObjectStore;
 import io.nomadtree.server.objectstore.ObjectStoreLocation;
+import io.nomadtree.server.restore.RestorePlan;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -34,9 +36,9 @@ public final class CopyAttachmentsCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     ObjectStoreLocation location = archive.createLocation(source);
     boolean isArchive = location.isS3() || RestoreCommand.isArchiveDirectory(Path.of(source));
-    if (!isArchive) {
-      var _ = Manifest.read(Path.of(source));
-    }
+    List<String> losses =
+        isArchive ? List.of() : Manifest.read(Path.of(source)).findLosses(Path.of(source));
+
     try (ObjectStore store =
             isArchive
                 ? archive.openStore(location, connection)
@@ -46,6 +48,9 @@ public final class CopyAttachmentsCommand implements Callable<Integer> {
                 connection, transfer.getParallelism(connection.resolve().urls().size()))) {
       long count = new AttachmentBackup(spec.commandLine()).copy(store, cluster);
       spec.commandLine().getOut().println("Copied attachments: " + count);
+    }
+    if (!losses.isEmpty()) {
+      throw new IOException("the backup lacks attachments: " + RestorePlan.formatLosses(losses));
     }
     return ExitCode.OK;
   }

@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  * @param horizon history at or below it can be missing
  * @param origins the restores that led to {@code epoch}, oldest first
  * @param tail of a salvage: the later verdicts, one chunk on each page
+ * @param attachments null if release 0.4.0 has written the backup, or can still have to read it
  */
 @JsonIgnoreProperties("receiptSecret") // Only version 4 has it.
 record Manifest(
@@ -38,7 +39,8 @@ record Manifest(
     int epoch,
     List<Origin> origins,
     List<PageFile> files,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable PageFile tail) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable PageFile tail,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable AttachmentList attachments) {
   static final int FORMAT_VERSION = BackupFormat.VERSION;
 
   private static final String FILE_NAME = "manifest.json";
@@ -88,12 +90,24 @@ record Manifest(
         epochs.getCurrent(),
         epochs.getState().getOriginsList().stream().map(Origin::of).toList(),
         List.of(),
+        null,
         null);
   }
 
   Manifest withFiles(List<PageFile> newFiles, @Nullable PageFile newTail) {
     return new Manifest(
-        FORMAT_VERSION, timestamp, time, horizon, epoch, origins, newFiles, newTail);
+        FORMAT_VERSION, timestamp, time, horizon, epoch, origins, newFiles, newTail, attachments);
+  }
+
+  Manifest withAttachments(@Nullable AttachmentList list) {
+    return new Manifest(formatVersion, timestamp, time, horizon, epoch, origins, files, tail, list);
+  }
+
+  /**
+   * Returns a phrase for each part of the attachments that the backup in {@code directory} lacks.
+   */
+  List<String> findLosses(Path directory) throws IOException {
+    return attachments == null ? List.of() : attachments.findLosses(directory);
   }
 
   /** Returns the manifest in {@code directory}, unless it is missing, corrupt or too new. */

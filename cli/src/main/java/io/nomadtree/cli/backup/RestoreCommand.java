@@ -15,6 +15,7 @@ import io.nomadtree.server.restore.Awaiter;
 import io.nomadtree.server.restore.BackupLoader;
 import io.nomadtree.server.restore.Cut;
 import io.nomadtree.server.restore.RestorePlan;
+import io.nomadtree.server.restore.RestoreRequest;
 import io.nomadtree.server.runtime.NativeLibraries;
 import io.nomadtree.server.shard.Epochs;
 import java.io.IOException;
@@ -23,6 +24,7 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.DateTimeException;
 import java.time.Instant;
+import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +49,7 @@ public final class RestoreCommand implements Callable<Integer> {
   @Mixin private TransferOptions transfer;
   @Mixin private ArchiveSourceOptions archive;
   @Mixin private TailOptions tailOptions;
+  @Mixin private LossOptions loss;
 
   @Parameters(
       paramLabel = "SOURCE",
@@ -94,37 +97,42 @@ public final class RestoreCommand implements Callable<Integer> {
     return ExitCode.OK;
   }
 
-  private void restoreArchive(ObjectStoreLocation location, int parallelism) throws IOException {
-    Cut.Target target = parseTarget();
-    var _ = tailOptions.parseExcludedIds(); // A mistake must not seal the archive.
+  private void restoreArchive(ObjectStoreLocation location, int parallelism)
+      throws IOException, InterruptedException {
+    boolean replaysTail = at == null || tailOptions.isReplayRequested();
+    RestoreRequest request = new RestoreRequest(parseTarget(), replaysTail, loss.acceptsLoss());
+    var _ = tailOptions.parseExcludedIds(); // A mistake must show before the long check.
+
     try (ObjectStore store = archive.openStore(location, connection)) {
       ArchiveReader reader = archive.createReader(store, parallelism);
       if (isVerifyOnly) {
-        printPlan(ArchiveRestore.verifyArchive(reader, target));
+        RestorePlan plan = ArchiveRestore.verifyArchive(reader, request);
+        tailOptions.checkTail(reader, plan);
+        printPlan(plan);
+        loss.printLosses(plan.losses());
         new AttachmentBackup(spec.commandLine()).verify(store);
         return;
       }
       try (ClusterConnection cluster = new ClusterConnection(connection, parallelism)) {
         BackupLoader loader = createLoader(cluster);
-        ArchiveRestore restore = new ArchiveRestore(reader, loader, isTest);
-        RestorePlan plan = restore.planRestore(target, new SecureRandom());
+        ArchiveRestore restore = new ArchiveRestore(reader, loader, request);
+        RestorePlan checked = restore.planRestore(new SecureRandom());
+        tailOptions.checkTail(reader, checked);
+        RestorePlan plan = isTest ? checked : restore.sealArchive(checked);
         printPlan(plan);
-        boolean replaysTail = at == null || tailOptions.isReplayRequested();
-        TailOptions.Tail tail =
-            replaysTail
-                ? consumer -> restore.readTail(plan).forEachRemaining(consumer)
-                : TailOptions.Tail.EMPTY;
-        long ceiling =
-            Math.max(plan.lostCeiling(), tailOptions.checkTail(tail, plan.cut().timestamp()));
         restore.loadCut(plan, ArchiveRestore.DEFAULT_PAGE_BYTES);
-        printEpoch(tailOptions.finishRestore(loader, plan.base().getHorizon(), ceiling, tail));
+        Epochs epochs = tailOptions.finishRestore(loader, reader, plan);
+        loss.printLosses(plan.losses());
+        printEpoch(epochs);
+
         if (!plan.isLatest()) {
           printLine(
               replaysTail
                   ? "The rules and feed acknowledgements are those of the cut."
                   : "No device holds the rules, imports and JSON transactions since the cut.");
         }
-        new AttachmentBackup(spec.commandLine()).restore(store, location, cluster);
+        new AttachmentBackup(spec.commandLine())
+            .restore(store, location, cluster, epochs.getCurrent());
       }
     }
   }
@@ -147,7 +155,10 @@ public final class RestoreCommand implements Callable<Integer> {
                     directory, page -> consumer.accept(BackupFormat.decodeChunkPage(page)));
       }
       long ceiling = tailOptions.checkTail(tail, Timestamps.parse(manifest.timestamp()));
+      List<String> losses = manifest.findLosses(directory);
+      loss.checkLosses(losses);
       printLine("Verified " + manifest.formatSummary());
+      loss.printLosses(losses);
       if (isVerifyOnly) {
         new AttachmentBackup(spec.commandLine()).verify(objects);
         return;
@@ -161,8 +172,11 @@ public final class RestoreCommand implements Callable<Integer> {
                   file.readPages(directory, page -> Awaiter.BLOCKING.await(loader.sendPage(page))));
         }
         tasks.awaitTasks();
-        printEpoch(
-            tailOptions.finishRestore(loader, Timestamps.parse(manifest.horizon()), ceiling, tail));
+        Epochs epochs =
+            tailOptions.finishRestore(
+                loader, Timestamps.parse(manifest.horizon()), ceiling, List.of(), tail);
+        printEpoch(epochs);
+
         printLine(
             tailFile != null
                 ? "No device holds the imports and JSON transactions that the lost replicas had. Repeat them."
@@ -173,7 +187,8 @@ public final class RestoreCommand implements Callable<Integer> {
               "Without --erasures, the values that were erased since the backup are back. Repeat those erasures.");
         }
         new AttachmentBackup(spec.commandLine())
-            .restore(objects, ObjectStoreLocation.ofDirectory(directory), cluster);
+            .restore(
+                objects, ObjectStoreLocation.ofDirectory(directory), cluster, epochs.getCurrent());
       }
     }
   }

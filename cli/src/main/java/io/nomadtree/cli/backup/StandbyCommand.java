@@ -1,6 +1,7 @@
 package io.nomadtree.cli.backup;
 
 import io.nomadtree.core.NomadtreeException;
+import io.nomadtree.server.objectstore.ObjectStoreLocation;
 import io.nomadtree.server.restore.ArchiveReader;
 import io.nomadtree.server.restore.Standby;
 import java.time.Duration;
@@ -17,7 +18,8 @@ public final class StandbyCommand extends StandbyCommandBase {
   private static final Duration REPORT_INTERVAL = Duration.ofSeconds(10);
 
   @Override
-  void run(ArchiveReader reader, ClusterConnection cluster) throws InterruptedException {
+  void run(ArchiveReader reader, ObjectStoreLocation location, ClusterConnection cluster)
+      throws InterruptedException {
     while (true) {
       try {
         follow(openStandby(reader, createLoader(cluster)));

@@ -31,12 +31,8 @@ abstract class StandbyCommandBase implements Callable<Integer> {
       description = "The archive's directory or s3://BUCKET/PREFIX.")
   private String source;
 
-  abstract void run(ArchiveReader reader, ClusterConnection cluster)
+  abstract void run(ArchiveReader reader, ObjectStoreLocation location, ClusterConnection cluster)
       throws IOException, InterruptedException;
-
-  boolean promotesStandby() {
-    return false;
-  }
 
   @Override
   public final Integer call() throws IOException, InterruptedException {
@@ -45,11 +41,9 @@ abstract class StandbyCommandBase implements Callable<Integer> {
     ObjectStoreLocation location = archive.createLocation(source);
     try (ObjectStore store = archive.openStore(location, connection);
         ClusterConnection cluster = new ClusterConnection(connection, parallelism)) {
-      run(archive.createReader(store, parallelism), cluster);
-      if (promotesStandby()) {
-        new AttachmentBackup(spec.commandLine()).restore(store, location, cluster);
-      }
+      run(archive.createReader(store, parallelism), location, cluster);
     }
+
     return ExitCode.OK;
   }
 

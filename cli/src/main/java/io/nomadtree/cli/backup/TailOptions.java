@@ -2,12 +2,15 @@ package io.nomadtree.cli.backup;
 
 import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.core.TransactionIds;
+import io.nomadtree.protocol.EpochOrigin;
 import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.protocol.Verdict;
 import io.nomadtree.server.proto.StoredChunk;
 import io.nomadtree.server.proto.StoredTransaction;
 import io.nomadtree.server.recovery.TailReplayer;
+import io.nomadtree.server.restore.ArchiveReader;
 import io.nomadtree.server.restore.BackupLoader;
+import io.nomadtree.server.restore.RestorePlan;
 import io.nomadtree.server.shard.Epochs;
 import io.nomadtree.server.shard.TransactionStore;
 import java.io.IOException;
@@ -95,8 +98,32 @@ final class TailOptions {
     return lastTimestamp.get();
   }
 
+  /** As {@link #checkTail}, for the tail of an archive. */
+  void checkTail(ArchiveReader reader, RestorePlan plan) throws IOException {
+    if (!excludedIds.isEmpty()) {
+      var _ =
+          checkTail(consumer -> plan.tail().readChunks(reader, consumer), plan.cut().timestamp());
+    }
+  }
+
+  /** Finishes a restore from an archive, or a promotion. */
+  Epochs finishRestore(BackupLoader loader, ArchiveReader reader, RestorePlan plan)
+      throws IOException {
+    return finishRestore(
+        loader,
+        plan.base().getHorizon(),
+        plan.lostCeiling(),
+        plan.tail().laterOrigins(),
+        consumer -> plan.tail().readChunks(reader, consumer));
+  }
+
   /** Finishes the restore that {@code loader} has loaded up to the cut, and opens the cluster. */
-  Epochs finishRestore(BackupLoader loader, long horizon, long lostCeiling, Tail tail)
+  Epochs finishRestore(
+      BackupLoader loader,
+      long horizon,
+      long lostCeiling,
+      List<EpochOrigin> laterOrigins,
+      Tail tail)
       throws IOException {
     PrintWriter output = spec.commandLine().getOut();
     Map<TailReplayer.Outcome, Long> counts = new EnumMap<>(TailReplayer.Outcome.class);
@@ -105,6 +132,7 @@ final class TailOptions {
             loader,
             horizon,
             lostCeiling,
+            laterOrigins,
             parseExcludedIds(),
             (outcome, original, verdict) -> {
               counts.merge(outcome, 1L, Long::sum);

@@ -6,6 +6,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.nomadtree.integration.commands.CommandResult;
 import io.nomadtree.server.cluster.ClusterOrigin;
 import io.nomadtree.server.json.Json;
+import io.nomadtree.server.objectstore.ObjectStoreLocation;
+import io.nomadtree.server.objectstore.S3Server;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -65,6 +67,49 @@ class AttachmentRestoreTest extends RestoreTestBase {
     CommandResult damaged = CommandResult.runCommand("restore", backup, "--verify-only");
     assertThat(damaged.errorOutput()).contains("is damaged", "damaged attachments: 1");
     assertThat(damaged.exitCode()).isOne();
+  }
+
+  @Test
+  void refusesABackupThatLacksAnAttachment() throws IOException {
+    startCluster(createLayout(1, 1), ClusterOrigin.EMPTY);
+    runCommand(
+        "attachments",
+        "put",
+        "/",
+        "photo",
+        Files.writeString(directory.resolve("photo"), "small photo"));
+    Path backup = createBackup("backup");
+    Files.delete(backup.resolve(FileScanner.listFilesWithText(backup, "small photo").getFirst()));
+
+    CommandResult.runCommand("restore", backup, "--verify-only")
+        .assertFailure(1, "is missing; --accept-loss");
+
+    assertThat(runCommand("restore", backup, "--verify-only", "--accept-loss"))
+        .contains("Lost: object attachments/");
+  }
+
+  @Test
+  void copiesToAnotherStoreWithTheSameLocation() throws Exception {
+    try (S3Server former = new S3Server(Files.createDirectory(directory.resolve("former")));
+        S3Server other = new S3Server(Files.createDirectory(directory.resolve("other")))) {
+      ObjectStoreLocation source = former.getLocation("prod");
+      startCluster(createLayout(1, 1), ClusterOrigin.EMPTY.withArchive(source));
+      openDevice("rep").commit("{'op':'insert','parent':'/','name':'visit'}");
+      runCommand("attachments", "put", "/visit", "photo", writeFile("photo"));
+      cluster.close();
+      startCluster(
+          createLayout(1, 1), new ClusterOrigin(true, clusterDirectory, other.getLocation("prod")));
+
+      runCommand(
+          "restore",
+          source.location(),
+          "--s3-endpoint",
+          source.s3Endpoint(),
+          "--s3-credentials",
+          source.s3CredentialsFile());
+
+      assertDownloads("photo");
+    }
   }
 
   @Test

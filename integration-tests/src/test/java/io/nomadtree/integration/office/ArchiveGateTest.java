@@ -13,6 +13,7 @@ import io.nomadtree.server.cluster.ClusterOrigin;
 import io.nomadtree.server.cluster.LocalCluster;
 import io.nomadtree.server.cluster.LocalClusterOptions;
 import io.nomadtree.server.node.NodeConfiguration;
+import io.nomadtree.server.objectstore.ObjectStoreLocation;
 import io.nomadtree.server.runtime.JsonFiles;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -78,10 +79,66 @@ final class ArchiveGateTest {
 
     moveArchive("archive", "unmounted");
     assertFails(() -> insertNode("first"), "UNAVAILABLE", "the archive does not hold it yet");
+    assertFails(
+        () ->
+            admin.post("/v1/consumers/create", "{'name':'erp','subject':'erp','from':'earliest'}"),
+        "UNAVAILABLE",
+        "the archive does not hold it yet");
 
     moveArchive("unmounted", "archive");
     assertThat(insertNode("first").get("archived").booleanValue()).isTrue();
     assertThat(countFeedEvents()).isEqualTo(1);
+
+    moveArchive("archive", "unmounted");
+    assertFails(
+        () ->
+            admin.post(
+                "/v1/erasures/create", "{'node':'/first','reason':'T-1','idempotencyKey':'T-1'}"),
+        "UNAVAILABLE",
+        "the archive does not hold it yet");
+  }
+
+  @Test
+  void servesNoAttachmentFromAStandbyButBacksUpAReplacedCluster(@TempDir Path secondSite)
+      throws Exception {
+    startCluster(ClusterOrigin.EMPTY);
+    insertNode("first");
+    Path file = Files.writeString(secondSite.resolve("photo"), "photo");
+    runCommand("attachments", "put", "/first", "photo", file, "--cluster", directory)
+        .assertSuccess();
+    String value = admin.get("/v1/tree?node=/first").at("/node/fields/photo").asText();
+    Path archive = directory.resolve("archive");
+    Path standbyDirectory = secondSite.resolve("standby");
+    ClusterOrigin origin =
+        new ClusterOrigin(true, directory, ObjectStoreLocation.ofDirectory(archive));
+    try (LocalCluster standby = LocalCluster.start(standbyDirectory, OPTIONS, origin)) {
+      ApiCaller caller =
+          new ApiCaller(standby.getUrls().getFirst(), standby.getAdministratorToken(), "/");
+      assertFails(
+          () -> caller.post("/v1/attachments/download", "{'attachment':'%s'}", value),
+          "UNAVAILABLE",
+          "once its restore has finished");
+      assertFails(
+          () -> caller.post("/v1/attachments/objects", "{'list':'attachments/'}"),
+          "UNAVAILABLE",
+          "once its restore has finished");
+
+      runCommand("cluster", "promote", archive, "--cluster", standbyDirectory).assertSuccess();
+    }
+
+    waitUntil(
+        () ->
+            runCommand("cluster", "status", "--cluster", directory)
+                .output()
+                .contains("has replaced this cluster"));
+    assertFails(
+        () -> admin.post("/v1/attachments/download", "{'attachment':'%s'}", value),
+        "UNAVAILABLE",
+        "has replaced this cluster");
+    assertThat(
+            runCommand("backup", secondSite.resolve("backup"), "--cluster", directory)
+                .assertSuccess())
+        .contains("Copied attachments: 1");
   }
 
   @Test

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.protobuf.util.JsonFormat;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
@@ -160,8 +161,10 @@ class DelayedRequestTest extends OfficeTestBase {
     admin.post("/v1/consumers/delete", delete);
     admin.post("/v1/consumers/delete", delete);
     assertFails(() -> admin.post("/v1/consumers/create", delete), "SEQUENCE_EXPIRED");
-    JsonNode expected =
-        admin.post("/v1/consumers/create", "{'name':'%s','from':'%s'}", testName, start);
+    ObjectNode expected =
+        (ObjectNode)
+            admin.post("/v1/consumers/create", "{'name':'%s','from':'%s'}", testName, start);
+    assertThat(expected.remove("archived").booleanValue()).isTrue();
 
     assertFails(() -> admin.post("/v1/consumers/delete", delete), "SEQUENCE_EXPIRED");
     assertThat(ApiCaller.exchange(acknowledgement).statusCode()).isEqualTo(409);

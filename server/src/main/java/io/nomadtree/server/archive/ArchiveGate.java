@@ -121,6 +121,10 @@ public final class ArchiveGate {
         .thenApply(_ -> Math.min(latest, archivedTimestamp.get()));
   }
 
+  public boolean isRequired() {
+    return hasArchive() && settings.gate().isRequired();
+  }
+
   public boolean hasArchive() {
     return settings.store() != null;
   }
@@ -131,7 +135,8 @@ public final class ArchiveGate {
     }
   }
 
-  private boolean checkReply(boolean isArchived) {
+  /** Returns {@code isArchived}, or throws if that is false and the archive is required. */
+  public boolean checkReply(boolean isArchived) {
     if (!isArchived && hasArchive()) {
       unarchivedReplyCount.increment();
       if (settings.gate().isRequired()) {

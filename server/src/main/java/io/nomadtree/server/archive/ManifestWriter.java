@@ -16,6 +16,7 @@ import io.nomadtree.server.rpc.Futures;
 import io.nomadtree.server.shard.Epochs;
 import io.nomadtree.server.shard.Leadership;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -180,12 +181,35 @@ final class ManifestWriter {
     }
     return Futures.collect(epochs.stream().map(other -> Manifests.findLast(store, other)).toList())
         .thenComposeAsync(
-            ends -> {
-              if (ends.stream()
-                  .noneMatch(end -> end.manifest().getSeal().getSuccessorEpoch() == epoch)) {
-                throw createUsedError();
-              }
-              return createHeader();
+            ends ->
+                ends.stream().anyMatch(end -> end.manifest().getSeal().getSuccessorEpoch() == epoch)
+                    ? createHeader()
+                    : rejectArchive(epochs),
+            leadership);
+  }
+
+  /**
+   * Fails for an archive that has only other epochs. Release 0.4.0 has deleted a replaced epoch
+   * with its seal, and so does the loss of the store. The origins of its successors remain.
+   */
+  private CompletableFuture<Boolean> rejectArchive(List<Integer> epochs) {
+    int epoch = getEpochs().getCurrent();
+    return Futures.collect(
+            epochs.stream()
+                .map(other -> ObjectStores.ignoreDamage(Manifests.readHeader(store, other)))
+                .toList())
+        .thenApplyAsync(
+            headers -> {
+              throw headers.stream()
+                  .flatMap(Optional::stream)
+                  .flatMap(other -> other.getOriginsList().stream())
+                  // Only a restore that has sealed the epoch has the latest cut.
+                  .filter(origin -> origin.getParentEpoch() == epoch && origin.getIsLatestCut())
+                  .filter(_ -> getState().getArchiveId() != 0)
+                  .findFirst()
+                  .<NomadtreeException>map(
+                      origin -> ArchiveConflictException.createSealed(location, origin.getEpoch()))
+                  .orElseGet(this::createUsedError);
             },
             leadership);
   }
@@ -204,9 +228,7 @@ final class ManifestWriter {
   }
 
   private CompletableFuture<ArchiveHeader> readHeader() {
-    String name = ArchiveNames.getHeaderName(getEpochs().getCurrent());
-    return ObjectStores.getRequiredObject(store, name)
-        .thenApply(content -> ArchiveFormat.decodeHeader(name, content));
+    return Manifests.readHeader(store, getEpochs().getCurrent());
   }
 
   private void acceptHeader(ArchiveHeader found) {

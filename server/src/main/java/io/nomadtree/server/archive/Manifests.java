@@ -3,6 +3,7 @@ package io.nomadtree.server.archive;
 import io.nomadtree.server.objectstore.DamagedObjectException;
 import io.nomadtree.server.objectstore.ObjectStore;
 import io.nomadtree.server.objectstore.ObjectStores;
+import io.nomadtree.server.proto.ArchiveHeader;
 import io.nomadtree.server.proto.ArchiveManifest;
 import io.nomadtree.server.rpc.Futures;
 import java.util.List;
@@ -10,7 +11,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
-/** Finds the end of an epoch's manifests. */
+/** Reads the header and the manifests of an epoch. */
 public final class Manifests {
   /**
    * The end of the manifests.
@@ -39,6 +40,13 @@ public final class Manifests {
   public static CompletableFuture<Long> findLastNumber(ObjectStore store, int epoch) {
     return ArchiveNames.listNumbered(store, ArchiveNames.getManifestDirectory(epoch))
         .thenCompose(groups -> findNumber(store, groups.reversed(), List::getLast));
+  }
+
+  /** Fails with a {@link DamagedObjectException} if the header is missing or damaged. */
+  public static CompletableFuture<ArchiveHeader> readHeader(ObjectStore store, int epoch) {
+    String name = ArchiveNames.getHeaderName(epoch);
+    return ObjectStores.getRequiredObject(store, name)
+        .thenApply(content -> ArchiveFormat.decodeHeader(name, content));
   }
 
   /** Fails with a {@link DamagedObjectException} if the manifest is missing or damaged. */

@@ -19,6 +19,7 @@ import io.nomadtree.server.shard.Leadership;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.IntToLongFunction;
@@ -42,13 +43,14 @@ final class RoundRunner {
   private static final long MAX_URGENT_INTERVAL_MILLIS = 50;
 
   /** How often an idle cluster looks for the seal. */
-  private static final long CHECK_INTERVAL_MILLIS = 10_000;
+  static final long CHECK_INTERVAL_MILLIS = 10_000;
 
   private record Waiter(ArchiveWait request, CompletableFuture<ArchiveResponse> response) {}
 
   private final Leadership leadership;
   private final ShardRouter router;
   private final ManifestWriter manifests;
+  private final ArchiveInventory inventory;
   private final Consumer<NomadtreeException> failureListener;
   private final List<Waiter> waiters = new ArrayList<>();
   private Scheduler.@Nullable Timer timer;
@@ -56,6 +58,12 @@ final class RoundRunner {
 
   /** Whether the last step has succeeded, so that {@link #manifests} knows the archive's end. */
   private boolean isConnected;
+
+  /** Whether the next round reads the store's bases and erasures. */
+  private boolean isInventoryDue;
+
+  /** That of the store's newest base. Until the first round, only the cluster's record counts. */
+  private volatile OptionalLong baseCompleteAfter = OptionalLong.of(Long.MAX_VALUE);
 
   private long lastStartMillis;
   private long lastCheckMillis;
@@ -67,10 +75,12 @@ final class RoundRunner {
       Leadership leadership,
       ShardRouter router,
       ManifestWriter manifests,
+      ArchiveInventory inventory,
       Consumer<NomadtreeException> failureListener) {
     this.leadership = leadership;
     this.router = router;
     this.manifests = manifests;
+    this.inventory = inventory;
     this.failureListener = failureListener;
   }
 
@@ -83,8 +93,12 @@ final class RoundRunner {
     return error;
   }
 
+  /** Before the epoch's first base, nothing is pruned, so a log without a gap is enough. */
   boolean needsBase() {
-    return getCompleteAfter() > leadership.getState().getEpochs().getState().getLastBackup();
+    long completeAfter = getCompleteAfter();
+    long lastBackup = leadership.getState().getEpochs().getState().getLastBackup();
+    return completeAfter > lastBackup
+        || (lastBackup != 0 && completeAfter > baseCompleteAfter.orElse(-1));
   }
 
   /** Fails if a round fails first. */
@@ -98,8 +112,9 @@ final class RoundRunner {
     return waiter.response;
   }
 
-  /** Yields the manifest of a round that begins after this call. */
+  /** Yields the manifest of a round that begins after this call, and that finds any new base. */
   CompletableFuture<ArchiveManifest> runUrgentRound() {
+    isInventoryDue = true;
     return awaitManifest(
             ArchiveWait.newBuilder()
                 .setTimestamp(leadership.issueTimestamp())
@@ -180,6 +195,7 @@ final class RoundRunner {
       return runRound();
     }
     lastCheckMillis = nowMillis;
+    isInventoryDue = true;
     return manifests.connect().thenComposeAsync(_ -> runRound(), leadership);
   }
 
@@ -192,6 +208,7 @@ final class RoundRunner {
             .setTimestamp(leadership.issueTimestamp())
             .setClusterId(manifests.getHeader().getClusterId())
             .setArchiveId(manifests.getHeader().getArchiveId())
+            .setLastManifest(previous.getNumber())
             .build();
     CompletableFuture<Boolean> isSameStore = manifests.checkLastObject();
     Map<Integer, Long> nextPositions =
@@ -200,13 +217,47 @@ final class RoundRunner {
     IntToLongFunction getNextPosition = shardId -> nextPositions.getOrDefault(shardId, 0L);
     CompletableFuture<List<ArchiveResponse>> fenced =
         router.route(map -> fenceShards(map.shards(), fence, getNextPosition));
-    return CompletableFuture.allOf(isSameStore, fenced)
+    boolean checksInventory = isInventoryDue;
+    isInventoryDue = false;
+    CompletableFuture<Integer> erasureCount = inventory.ensureErasures(checksInventory);
+    return CompletableFuture.allOf(isSameStore, fenced, erasureCount)
         .thenComposeAsync(
             _ ->
                 isSameStore.join()
-                    ? finishRound(fence.getTimestamp(), fenced.join(), previous, getNextPosition)
+                    ? finishRound(
+                        fence.getTimestamp(),
+                        erasureCount.join(),
+                        fenced.join(),
+                        previous,
+                        getNextPosition)
                     : CompletableFuture.completedFuture(false),
+            leadership)
+        .thenComposeAsync(
+            isCreated ->
+                isCreated && (checksInventory || erasureCount.join() != previous.getErasureCount())
+                    ? checkInventory().thenApply(_ -> true)
+                    : CompletableFuture.completedFuture(isCreated),
+            leadership)
+        .thenApplyAsync(
+            isCreated -> {
+              if (isCreated) {
+                archivedTimestamp = fence.getTimestamp();
+              }
+              return isCreated;
+            },
             leadership);
+  }
+
+  /**
+   * It follows the round's manifest. A store that replaces this one later lacks that manifest, or
+   * has all that this finds.
+   */
+  private CompletableFuture<?> checkInventory() {
+    return CompletableFuture.allOf(
+        inventory
+            .findBaseCompleteAfter()
+            .thenAcceptAsync(found -> baseCompleteAfter = found, leadership),
+        inventory.ensureErasures(/* listsStore= */ true));
   }
 
   private CompletableFuture<List<ArchiveResponse>> fenceShards(
@@ -254,12 +305,14 @@ final class RoundRunner {
 
   private CompletableFuture<Boolean> finishRound(
       long timestamp,
+      int erasureCount,
       List<ArchiveResponse> responses,
       ArchiveManifest previous,
       IntToLongFunction getNextPosition) {
     ArchiveManifest.Builder manifest =
         ArchiveManifest.newBuilder()
             .setTimestamp(timestamp)
+            .setErasureCount(erasureCount)
             .setCompleteAfter(previous.getCompleteAfter());
     lastEntryCount = 0;
     for (ArchiveResponse response : responses) {
@@ -270,15 +323,7 @@ final class RoundRunner {
           .setCeiling(Math.max(manifest.getCeiling(), response.getCeiling()));
       lastEntryCount += shard.getNextPosition() - getNextPosition.applyAsLong(shard.getShardId());
     }
-    return manifests
-        .appendManifest(manifest)
-        .thenApply(
-            isCreated -> {
-              if (isCreated) {
-                archivedTimestamp = timestamp;
-              }
-              return isCreated;
-            });
+    return manifests.appendManifest(manifest);
   }
 
   private void releaseWaiters() {

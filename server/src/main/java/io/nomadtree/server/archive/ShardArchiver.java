@@ -28,8 +28,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A shard leader's part in the archive: it turns the queue on, keeps it within its limit, and
- * answers the fences of the rounds. It has no timer while the queue is empty. Confined to the
- * shard's scheduler, except for {@link #getStatus}.
+ * answers the fences of the rounds. Confined to the shard's scheduler, except for {@link
+ * #getStatus}.
  */
 public final class ShardArchiver {
   private static final Logger LOGGER = LoggerFactory.getLogger(ShardArchiver.class);
@@ -51,6 +51,9 @@ public final class ShardArchiver {
   /** Only on the root's shard. */
   private final @Nullable RoundRunner rounds;
 
+  /** Only on the other shards. */
+  private final @Nullable SealWatcher sealWatcher;
+
   private final CompletableFuture<Void> claimed;
   private boolean isStarted;
   private boolean isUploadScheduled;
@@ -64,6 +67,7 @@ public final class ShardArchiver {
       ShardRouter router,
       ArchiveSettings settings,
       MemoryBudget uploadMemory,
+      ArchiveInventory inventory,
       BooleanSupplier awaitsRestore) {
     this.leadership = leadership;
     this.verdicts = verdicts;
@@ -86,7 +90,12 @@ public final class ShardArchiver {
                 leadership,
                 router,
                 new ManifestWriter(leadership, store, settings.location()),
+                inventory,
                 this::stopOnConflict);
+    sealWatcher =
+        store == null || rounds != null
+            ? null
+            : new SealWatcher(leadership, store, settings.location(), stopper);
 
     leadership.whenDone(claimed, this::start);
   }
@@ -96,8 +105,8 @@ public final class ShardArchiver {
   }
 
   /**
-   * Throws if the shard has stopped. A backup, which also probes, still works then, and decided
-   * commits finish.
+   * Throws if the shard has stopped. A backup, which also probes and needs the secret, still works
+   * then, and decided commits finish.
    */
   public void checkRequest(ShardRequest request) {
     if (!stopper.getReason().isEmpty()
@@ -106,6 +115,7 @@ public final class ShardArchiver {
         && !request.hasResolve()
         && !request.hasProbe()
         && !request.getInspection().hasTokenEndings()
+        && !request.getInspection().hasIdempotencySecret()
         && !request.getArchive().hasStop()) {
       throw Futures.createUnavailable("the cluster has stopped: " + stopper.getReason());
     }
@@ -155,6 +165,11 @@ public final class ShardArchiver {
         ? CompletableFuture.failedFuture(
             Futures.createUnavailable("this leader runs no rounds of the archive"))
         : rounds.runUrgentRound();
+  }
+
+  /** On the root's leader: returns whether no restore reaches the last round without a new base. */
+  public boolean needsBase() {
+    return rounds != null && rounds.needsBase();
   }
 
   public CompletableFuture<ArchiveResponse> handleRequest(ArchiveRequest request) {
@@ -214,6 +229,9 @@ public final class ShardArchiver {
     queue.setListener(this::observeEntry);
     if (rounds != null) {
       rounds.start();
+    }
+    if (sealWatcher != null) {
+      sealWatcher.scheduleCheck();
     }
     // This finds a stale copy also while the root's shard is down.
     if (queue.getState().getArchiveId() != 0) {
@@ -280,6 +298,9 @@ public final class ShardArchiver {
   private CompletableFuture<ArchiveResponse> fence(SegmentUploader segments, ArchiveFence fence) {
     if (fence.getNextPosition() > queue.getState().getNextPosition()) {
       return recordOutcome(segments.reportStaleCopy());
+    }
+    if (sealWatcher != null) {
+      sealWatcher.observeFence(fence);
     }
     segments.expectHeader(fence.getClusterId(), fence.getArchiveId());
     return CompletableFuture.allOf(

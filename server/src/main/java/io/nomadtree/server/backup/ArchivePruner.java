@@ -1,12 +1,13 @@
 package io.nomadtree.server.backup;
 
+import io.nomadtree.protocol.EpochOrigin;
 import io.nomadtree.server.archive.ArchiveFormat;
 import io.nomadtree.server.archive.ArchiveNames;
+import io.nomadtree.server.archive.Manifests;
 import io.nomadtree.server.objectstore.ObjectStore;
 import io.nomadtree.server.objectstore.ObjectStores;
 import io.nomadtree.server.proto.ArchiveManifest;
 import io.nomadtree.server.proto.BaseBackup;
-import io.nomadtree.server.proto.EpochState;
 import io.nomadtree.server.shard.Epochs;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -96,35 +97,37 @@ record ArchivePruner(ObjectStore store, Executor executor) {
                             executor)));
   }
 
-  /** Each epoch begins above the timestamps of all earlier ones. The header goes last. */
+  /** Each epoch begins above the timestamps of all earlier ones. */
   private CompletableFuture<Void> deleteEpochIfBefore(int epoch, BaseBackup kept) {
-    String headerName = ArchiveNames.getHeaderName(epoch);
-    long keptFirstTimestamp =
-        new Epochs(EpochState.newBuilder().addAllOrigins(kept.getOriginsList()).build())
-            .getFirstTimestamp();
-    return ObjectStores.ignoreDamage(
-            ObjectStores.getRequiredObject(store, headerName)
-                .thenApply(content -> ArchiveFormat.decodeHeader(headerName, content))
-                .thenApply(
-                    header ->
-                        header.getOriginsCount() == 0
-                            ? 0
-                            : header.getOriginsList().getLast().getFirstTimestamp()))
+    long keptFirstTimestamp = getFirstTimestamp(kept.getOriginsList());
+    return ObjectStores.ignoreDamage(Manifests.readHeader(store, epoch))
         .thenCompose(
-            firstTimestamp ->
-                firstTimestamp.isPresent() && firstTimestamp.get() < keptFirstTimestamp
-                    ? deleteSubdirectories(ArchiveNames.getEpochDirectory(epoch))
-                        .thenCompose(_ -> store.deleteObject(headerName))
+            header ->
+                header.isPresent()
+                        && getFirstTimestamp(header.get().getOriginsList()) < keptFirstTimestamp
+                    ? deleteHistory(epoch)
                     : CompletableFuture.completedFuture(null));
   }
 
-  private CompletableFuture<Void> deleteSubdirectories(String directory) {
-    return store
-        .listDirectory(directory)
+  private static long getFirstTimestamp(List<EpochOrigin> origins) {
+    return origins.isEmpty() ? 0 : origins.getLast().getFirstTimestamp();
+  }
+
+  /** The header and the seal stay, so that the epoch's cluster stops whenever it returns. */
+  private CompletableFuture<Void> deleteHistory(int epoch) {
+    String manifests = ArchiveNames.getManifestDirectory(epoch);
+    return Manifests.findLastNumber(store, epoch)
+        .thenCompose(
+            sealNumber ->
+                ObjectStores.deleteObjectsBefore(
+                    store, manifests, ArchiveNames.getManifestName(epoch, sealNumber), executor))
+        .thenCompose(_ -> store.listDirectory(ArchiveNames.getEpochDirectory(epoch)))
         .thenCompose(
             names ->
                 runInOrder(
-                    names.stream().filter(name -> name.endsWith("/")).toList(),
+                    names.stream()
+                        .filter(name -> name.endsWith("/") && !name.equals(manifests))
+                        .toList(),
                     name -> ObjectStores.deleteDirectory(store, name, executor)));
   }
 

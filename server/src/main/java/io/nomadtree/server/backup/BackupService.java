@@ -6,6 +6,8 @@ import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.core.Timestamps;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.server.archive.ArchiveNames;
+import io.nomadtree.server.archive.ArchiveSettings;
+import io.nomadtree.server.archive.ClusterStopper;
 import io.nomadtree.server.download.ClusterClock;
 import io.nomadtree.server.download.ReadServices;
 import io.nomadtree.server.erasure.ErasureCalls;
@@ -46,18 +48,14 @@ public final class BackupService {
   private final Restorer restorer;
   private final ArchivedPages archivedPages;
   private final @Nullable ObjectStore archive;
+  private final String archiveLocation;
   private CompletableFuture<Void> lastRecord = CompletableFuture.completedFuture(null);
 
-  /**
-   * {@code isRestoreTarget} is whether the cluster was created for a restore. {@code archive} is
-   * null if the node has none.
-   */
+  /** {@code isRestoreTarget} is whether the cluster was created for a restore. */
   public BackupService(
-      Leadership leadership,
-      ReadGate gate,
-      boolean isRestoreTarget,
-      @Nullable ObjectStore archive) {
-    this.archive = archive;
+      Leadership leadership, ReadGate gate, boolean isRestoreTarget, ArchiveSettings settings) {
+    archive = settings.store();
+    archiveLocation = settings.location();
     this.leadership = leadership;
     this.gate = gate;
     state = leadership.getState();
@@ -195,8 +193,14 @@ public final class BackupService {
     return switch (request.getActionCase()) {
       case UPDATE -> acknowledge(applyUpdate(request.getUpdate()));
       case READ_STATE ->
-          CompletableFuture.completedFuture(
-              BackupResponse.newBuilder().setHasErasures(hasErasures()));
+          restorer
+              .proposeEpoch(request.getProposedEpoch())
+              .thenApply(
+                  _ ->
+                      BackupResponse.newBuilder()
+                          .setHasErasures(hasErasures())
+                          .setHasStopped(ClusterStopper.hasStopped(state, archiveLocation))
+                          .setClock(state.getCounters().getClock()));
       case READ_PAGE ->
           readPage(request, range)
               .thenComposeAsync(

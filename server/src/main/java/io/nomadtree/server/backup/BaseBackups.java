@@ -12,6 +12,7 @@ import io.nomadtree.server.proto.BaseBackup;
 import io.nomadtree.server.storage.Messages;
 import io.nomadtree.server.storage.StorageException;
 import java.util.HexFormat;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -55,6 +56,36 @@ public final class BaseBackups {
         .thenCompose(_ -> store.putObject(name, base.toByteString()))
         .thenCompose(_ -> ObjectStores.getRequiredObject(store, name))
         .thenCompose(_ -> checkPages(store, directory, base));
+  }
+
+  /** Yields the newest base of {@code epoch} that has an intact descriptor and all of its pages. */
+  static CompletableFuture<Optional<BaseBackup>> findNewest(ObjectStore store, int epoch) {
+    return listDirectories(store, epoch)
+        .thenCompose(directories -> findFirst(store, directories.iterator()));
+  }
+
+  private static CompletableFuture<Optional<BaseBackup>> findFirst(
+      ObjectStore store, Iterator<String> directories) {
+    if (!directories.hasNext()) {
+      return CompletableFuture.completedFuture(Optional.empty());
+    }
+    String directory = directories.next();
+    String name = getDescriptorName(directory);
+    CompletableFuture<BaseBackup> checked =
+        readDescriptor(store, directory)
+            .thenApply(
+                base -> base.orElseThrow(() -> new DamagedObjectException(name, "is missing")))
+            .thenCompose(
+                base ->
+                    checkPages(store, directory, base)
+                        .thenCompose(_ -> store.syncObject(name))
+                        .thenApply(_ -> base));
+    return ObjectStores.ignoreDamage(checked)
+        .thenCompose(
+            base ->
+                base.isPresent()
+                    ? CompletableFuture.completedFuture(base)
+                    : findFirst(store, directories));
   }
 
   private static CompletableFuture<Void> checkPages(

@@ -3,6 +3,7 @@ package io.nomadtree.server.backup;
 import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.core.Timestamps;
 import io.nomadtree.server.archive.ArchiveSettings;
+import io.nomadtree.server.archive.ShardArchiver;
 import io.nomadtree.server.erasure.ErasureArchive;
 import io.nomadtree.server.objectstore.ObjectStore;
 import io.nomadtree.server.proto.ArchiveManifest;
@@ -44,24 +45,23 @@ public final class BaseScheduler implements ErasureArchive {
   private final Leadership leadership;
   private final ShardRouter router;
   private final ArchiveSettings settings;
-  private final Supplier<CompletableFuture<ArchiveManifest>> roundRunner;
+  private final ShardArchiver archiver;
   private final BooleanSupplier awaitsRestore;
   private long heldTimestamp = Long.MAX_VALUE;
   private String lastError = "";
   private long retainedFrom;
   private long expiredThrough;
 
-  /** {@code roundRunner} yields the manifest of a round that begins after its call. */
   public BaseScheduler(
       Leadership leadership,
       ShardRouter router,
       ArchiveSettings settings,
-      Supplier<CompletableFuture<ArchiveManifest>> roundRunner,
+      ShardArchiver archiver,
       BooleanSupplier awaitsRestore) {
     this.leadership = leadership;
     this.router = router;
     this.settings = settings;
-    this.roundRunner = roundRunner;
+    this.archiver = archiver;
     this.awaitsRestore = awaitsRestore;
   }
 
@@ -108,7 +108,10 @@ public final class BaseScheduler implements ErasureArchive {
     }
     // The archive's status and log already have the error of a round.
     Futures.onComplete(
-        Futures.composeOn(leadership, roundRunner), leadership, this::runBase, _ -> schedulePoll());
+        Futures.composeOn(leadership, archiver::runRound),
+        leadership,
+        this::runBase,
+        _ -> schedulePoll());
   }
 
   private void runBase(ArchiveManifest start) {
@@ -131,7 +134,7 @@ public final class BaseScheduler implements ErasureArchive {
     long lastBackup = leadership.getState().getEpochs().getState().getLastBackup();
     return lastBackup == 0
         || isExpiring()
-        || lastBackup < leadership.getState().getArchiveQueue().getState().getCompleteAfter()
+        || archiver.needsBase()
         || time.estimateUnixMillis() - time.getDateMillis(lastBackup)
             >= settings.baseInterval().toMillis();
   }
@@ -175,7 +178,7 @@ public final class BaseScheduler implements ErasureArchive {
         .writeBackup(() -> retryStep(() -> selectTimestamp(start)))
         .thenCompose(
             snapshot ->
-                retryStep(roundRunner)
+                retryStep(archiver::runRound)
                     .thenApply(end -> describeBase(start, snapshot, end).addAllPageIds(pageIds)))
         .thenCompose(base -> completeBase(client, directory, base.build()));
   }
@@ -207,6 +210,8 @@ public final class BaseScheduler implements ErasureArchive {
   private CompletableFuture<?> completeBase(
       BackupClient client, String directory, BaseBackup base) {
     return retryStep(() -> BaseBackups.writeDescriptor(getStore(), directory, base))
+        // The base counts once a round has found it in the store.
+        .thenCompose(_ -> retryStep(archiver::runRound))
         .thenCompose(
             _ ->
                 client.callFirstShard(

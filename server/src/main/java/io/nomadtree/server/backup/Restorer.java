@@ -67,6 +67,20 @@ final class Restorer {
     return epochs.getState().getIsRestoring() || (isRestoreTarget && !epochs.isRestored());
   }
 
+  /** Has no effect if {@code epoch} is 0, or if the shard has a proposal or a restore. */
+  CompletableFuture<Void> proposeEpoch(int epoch) {
+    if (epoch == 0) {
+      return CompletableFuture.completedFuture(null);
+    }
+    if (!lastChange.isDone()) {
+      return retryAfterChange(() -> proposeEpoch(epoch));
+    }
+    return !isLoading() || state.getEpochs().isRestored() || getEpochState().getProposedEpoch() != 0
+        ? lastChange
+        : appendChange(
+            getEpochState().toBuilder().setProposedEpoch(epoch), ShardCounters.newBuilder());
+  }
+
   CompletableFuture<Void> beginRestore(EpochState proposed) {
     if (!lastChange.isDone()) {
       return retryAfterChange(() -> beginRestore(proposed));

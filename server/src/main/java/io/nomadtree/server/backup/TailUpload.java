@@ -38,6 +38,7 @@ public final class TailUpload {
     UploadRequest.Builder upload =
         createUpload(BackupFormat.decodeChunkPage(request.getReplayPage()))
             .setEpoch(request.getEpoch())
+            .addAllEpochOrigins(request.getTailOriginsList())
             .setKnownPast(request.getFirstTimestamp());
     return router
         .callOwner(upload.getHomeKey(), ShardRequest.newBuilder().setUpload(upload))

@@ -42,6 +42,7 @@ final class Eraser {
   private final AttachmentSweep attachments;
   private final ErasureService.Node node;
   private final ErasureArchive archive;
+  private final ErasureCopies copies;
   private final BooleanSupplier awaitsRestore;
 
   /** Requests that the next pass stores. Only a pass changes an erasure. */
@@ -61,11 +62,13 @@ final class Eraser {
       ErasureRegistry registry,
       ErasureService.Node node,
       ErasureArchive archive,
+      ErasureCopies copies,
       BooleanSupplier awaitsRestore) {
     this.leadership = leadership;
     this.registry = registry;
     this.node = node;
     this.archive = archive;
+    this.copies = copies;
     this.awaitsRestore = awaitsRestore;
     calls = new ErasureCalls(node.router());
     sweep = new ClusterSweep(leadership, registry, calls, awaitsRestore);
@@ -271,10 +274,8 @@ final class Eraser {
     return registry.runInOrder(
         registry.listErasures(each -> isOpen(each) && each.getThrough() != 0 && !isArchived(each)),
         erasure ->
-            store
-                .putObject(
-                    ErasureArchive.DIRECTORY + ErasureRegistry.formatId(erasure.getId()),
-                    registry.loadDocument(erasure).toByteString())
+            copies
+                .writeCopy(store, erasure)
                 .thenComposeAsync(
                     _ ->
                         registry.updateProgress(

@@ -75,6 +75,7 @@ public final class ErasureService {
   private final Shard shard;
   private final BooleanSupplier awaitsRestore;
   private final ErasureRegistry registry;
+  private final ErasureCopies copies;
   private final UploadFilter filter;
   private final Sweeper sweeper;
   private final PurgePreparer purgePreparer;
@@ -90,6 +91,7 @@ public final class ErasureService {
     this.shard = shard;
     this.awaitsRestore = awaitsRestore;
     registry = new ErasureRegistry(leadership);
+    copies = new ErasureCopies(leadership, registry);
     filter = new UploadFilter(registry);
     sweeper = new Sweeper(leadership, registry, shard, node.purger::clearCaches);
     purgePreparer = new PurgePreparer(leadership);
@@ -105,8 +107,12 @@ public final class ErasureService {
 
   /** Call it on the root's shard. */
   public void startEraser(ErasureArchive archive) {
-    eraser = new Eraser(leadership, registry, node, archive, awaitsRestore);
+    eraser = new Eraser(leadership, registry, node, archive, copies, awaitsRestore);
     eraser.requestPass();
+  }
+
+  public ErasureCopies getCopies() {
+    return copies;
   }
 
   /** Returns the timestamp of the last erasure of names in a partition, or 0. Thread-safe. */

@@ -8,6 +8,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import io.nomadtree.core.Attachment;
 import io.nomadtree.core.Hashes;
+import io.nomadtree.core.NodeId;
 import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.core.TransactionIds;
 import io.nomadtree.protocol.DownloadAttachmentRequest;
@@ -28,7 +29,10 @@ import io.nomadtree.server.objectstore.DamagedObjectException;
 import io.nomadtree.server.objectstore.ObjectStore;
 import io.nomadtree.server.proto.AttachmentObjectRequest;
 import io.nomadtree.server.proto.AttachmentObjectResponse;
+import io.nomadtree.server.proto.InspectionRequest;
+import io.nomadtree.server.proto.ShardRequest;
 import io.nomadtree.server.proto.StoredTransaction;
+import io.nomadtree.server.rpc.AnyShardCall;
 import io.nomadtree.server.rpc.Futures;
 import io.nomadtree.server.rpc.MissingShards;
 import io.nomadtree.server.shard.TransactionStore;
@@ -142,7 +146,7 @@ public final class AttachmentRoutes {
           "offset %s exceeds the attachment's size of %d"
               .formatted(Integer.toUnsignedString(request.getOffset()), attachment.size()));
     }
-    AttachmentStore.Stored stored = getServices().downloads.findReadable(cluster, attachment);
+    AttachmentStore.Stored stored = findReadable(cluster, attachment);
     int maxByteCount =
         request.getMaxByteCount() > 0 ? request.getMaxByteCount() : AttachmentStore.MAX_PART_BYTES;
     return DownloadAttachmentResponse.newBuilder()
@@ -155,8 +159,7 @@ public final class AttachmentRoutes {
       Principal principal, Arguments query, Consumer<ByteString> partSender) {
     Attachment attachment = Attachment.parse(query.getText("attachment"));
     AttachmentStore.Stored stored =
-        runAdmitted(
-            () -> getServices().downloads.findReadable(createAccess(principal), attachment));
+        runAdmitted(() -> findReadable(createAccess(principal), attachment));
     MessageDigest digest = Hashes.createSha256();
     for (int offset = 0; ; ) {
       permits.acquireUninterruptibly();
@@ -199,6 +202,8 @@ public final class AttachmentRoutes {
   private AttachmentObjectResponse accessObject(
       ClusterAccess cluster, AttachmentObjectRequest request) {
     cluster.checkAdministrator();
+    // As for a backup, a cluster that has stopped answers a probe.
+    awaitAnyShard(ShardRequest.newBuilder().setProbe(true));
     AttachmentObjectResponse.Builder response = AttachmentObjectResponse.newBuilder();
     if (request.hasPut()) {
       getServices().uploads.restoreObject(cluster, request.getPut(), request.getContent());
@@ -213,6 +218,26 @@ public final class AttachmentRoutes {
       throw Arguments.createMalformed("the request names no object or directory of attachments");
     }
     return response.build();
+  }
+
+  private AttachmentStore.Stored findReadable(ClusterAccess cluster, Attachment attachment) {
+    AttachmentDownloads downloads = getServices().downloads;
+    awaitAnyShard(
+        ShardRequest.newBuilder()
+            .setInspection(
+                InspectionRequest.newBuilder()
+                    .setSubject(cluster.principal().subject())
+                    .setRevocations(true)));
+    return downloads.findReadable(cluster, attachment);
+  }
+
+  /**
+   * Throws unless a shard serves {@code request}. A standby or a replaced cluster shares the store
+   * with the cluster that serves, but not its revocations.
+   */
+  private void awaitAnyShard(ShardRequest.Builder request) {
+    var _ =
+        await(AnyShardCall.call(reads.router(), reads.router().getShardId(NodeId.ROOT), request));
   }
 
   private <T extends Message> Endpoint<T> createEndpoint(

@@ -15,6 +15,8 @@ import java.util.List;
  * thread, so it takes no thread from syncs. Thread-safe.
  */
 public final class BackOffice {
+  private static final String ACKNOWLEDGE_ROUTE = "POST /v1/consumers/acknowledge";
+
   private interface Handler {
     ObjectNode handle(ClusterAccess cluster, Arguments request);
   }
@@ -64,9 +66,12 @@ public final class BackOffice {
         createGatedEndpoint("POST /v1/indexes/create", IndexRequests::createIndex),
         createGatedEndpoint("POST /v1/indexes/drop", IndexRequests::dropIndex),
         createEndpoint("GET /v1/consumers", (cluster, _) -> Consumers.listConsumers(cluster)),
-        createEndpoint("POST /v1/consumers/create", Consumers::createConsumer),
-        createEndpoint("POST /v1/consumers/acknowledge", Consumers::acknowledge),
-        createEndpoint("POST /v1/consumers/delete", Consumers::deleteConsumer),
+        createGatedEndpoint("POST /v1/consumers/create", Consumers::createConsumer),
+        // A lost acknowledgement only repeats events.
+        archiveGate.isRequired()
+            ? createGatedEndpoint(ACKNOWLEDGE_ROUTE, Consumers::acknowledge)
+            : createEndpoint(ACKNOWLEDGE_ROUTE, Consumers::acknowledge),
+        createGatedEndpoint("POST /v1/consumers/delete", Consumers::deleteConsumer),
         createEndpoint("GET /v1/devices", DeviceListing::listDevices),
         createGatedEndpoint("POST /v1/tokens/end", TokenRequests::endTokens),
         createEndpoint("GET /v1/rules", (cluster, _) -> RuleRequests.readRules(cluster)),
@@ -76,7 +81,7 @@ public final class BackOffice {
         createEndpoint("GET /v1/erasures", ErasureRequests::listErasures),
         createEndpoint("GET /v1/erasures/report", ErasureRequests::readReport),
         createEndpoint("GET /v1/erasures/export", ErasureRequests::exportErasure),
-        createEndpoint(
+        createGatedEndpoint(
             "POST /v1/erasures/create",
             (cluster, request) -> ErasureRequests.erase(cluster, request, idempotencyKeys)),
         createEndpoint("POST /v1/erasures/expire-archive", ErasureRequests::expireArchive),
@@ -97,7 +102,9 @@ public final class BackOffice {
         route,
         (cluster, request) -> {
           ObjectNode reply = handler.handle(cluster, request);
-          if (!request.getFlag("dryRun")) {
+          // An erasure's reply already says whether the archive lists it.
+          if (!request.getFlag("dryRun")
+              && archiveGate.checkReply(reply.path("archived").asBoolean(true))) {
             ClusterAccess.await(
                 archiveGate.holdReplyForAllWrites(isArchived -> reply.put("archived", isArchived)));
           }

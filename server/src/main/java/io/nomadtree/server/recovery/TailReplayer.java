@@ -1,5 +1,6 @@
 package io.nomadtree.server.recovery;
 
+import io.nomadtree.protocol.EpochOrigin;
 import io.nomadtree.protocol.Omission;
 import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.protocol.Verdict;
@@ -24,12 +25,14 @@ import java.util.Set;
  * run gets the stored verdicts of the first. For the thread of a restore.
  *
  * @param epochs those of the cluster, once all shards have loaded the cut
+ * @param laterOrigins of the epochs after the cut's that the tail runs through
  * @param excludedIds commits that are stored as failed instead
  */
 public record TailReplayer(
     BackupClient client,
     Awaiter awaiter,
     Epochs epochs,
+    List<EpochOrigin> laterOrigins,
     Set<TransactionId> excludedIds,
     Listener listener) {
   /** What has become of a transaction of the tail. */
@@ -56,10 +59,12 @@ public record TailReplayer(
       BackupLoader loader,
       long horizon,
       long lostCeiling,
+      List<EpochOrigin> laterOrigins,
       Set<TransactionId> excludedIds,
       Listener listener) {
     Epochs epochs = loader.finishCut(horizon, lostCeiling, /* awaitsTail= */ true);
-    return new TailReplayer(loader.getClient(), loader.getAwaiter(), epochs, excludedIds, listener);
+    return new TailReplayer(
+        loader.getClient(), loader.getAwaiter(), epochs, laterOrigins, excludedIds, listener);
   }
 
   /** Call it for the chunks in the order of their last verdicts. */
@@ -119,6 +124,7 @@ public record TailReplayer(
         BackupRequest.newBuilder()
             .setEpoch(epochs.getCurrent())
             .setFirstTimestamp(epochs.getFirstTimestamp())
+            .addAllTailOrigins(laterOrigins)
             .setReplayPage(BackupFormat.encodeChunkPage(part.build()));
     return awaiter
         .await(client.callFirstShard(BackupClient.FIRST_KEY, request))

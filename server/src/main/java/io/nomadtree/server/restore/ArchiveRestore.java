@@ -3,27 +3,16 @@ package io.nomadtree.server.restore;
 import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.protocol.EpochOrigin;
 import io.nomadtree.protocol.ErrorCode;
-import io.nomadtree.server.archive.ArchiveFormat;
-import io.nomadtree.server.archive.ArchiveNames;
-import io.nomadtree.server.archive.Manifests;
-import io.nomadtree.server.erasure.ErasureArchive;
-import io.nomadtree.server.proto.ArchiveManifest;
-import io.nomadtree.server.proto.ArchiveSeal;
 import io.nomadtree.server.proto.EpochState;
-import io.nomadtree.server.proto.ErasureDocument;
-import io.nomadtree.server.proto.StoredChunk;
-import io.nomadtree.server.shard.ChunkCodec;
 import io.nomadtree.server.shard.Epochs;
-import io.nomadtree.server.storage.Messages;
-import java.util.ArrayList;
-import java.util.Iterator;
-import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.random.RandomGenerator;
 
 /**
- * Restores a cluster from an archive: {@link #planRestore}, {@link #loadCut}, and then {@link
- * BackupLoader#finishRestore}. A restore that was interrupted can run again. For one use.
+ * Restores a cluster from an archive: {@link #planRestore}, {@link #sealArchive} unless it is a
+ * test, {@link #loadCut}, and then {@link BackupLoader#finishRestore}. A restore that was
+ * interrupted can run again, also beside the first run. For one use.
  */
 public final class ArchiveRestore {
   /** The size of one shard's part of a page of the log, before compression. */
@@ -31,64 +20,69 @@ public final class ArchiveRestore {
 
   private final ArchiveReader reader;
   private final BackupLoader loader;
+  private final RestoreRequest request;
   private final BasePages pages;
-  private final boolean isTest;
   private int epoch;
+  private boolean isSealed;
 
-  /** A test restore leaves the archive unchanged, so the former cluster goes on. */
-  public ArchiveRestore(ArchiveReader reader, BackupLoader loader, boolean isTest) {
+  public ArchiveRestore(ArchiveReader reader, BackupLoader loader, RestoreRequest request) {
     this.reader = reader;
     this.loader = loader;
-    this.isTest = isTest;
+    this.request = request;
     pages = new BasePages(reader, loader.getClient());
   }
 
-  /** Checks all that a restore to {@code target} needs. It needs no cluster, and writes nothing. */
-  public static RestorePlan verifyArchive(ArchiveReader reader, Cut.Target target) {
+  /** Checks all that {@code request} needs. It needs no cluster, and writes nothing. */
+  public static RestorePlan verifyArchive(ArchiveReader reader, RestoreRequest request) {
     RestorePlanner planner = new RestorePlanner(reader);
-    return planner.createPlan(planner.selectCut(target), new BasePages(reader, null));
+    warnOfOtherSuccessor(reader, planner, /* ownEpoch= */ 0);
+    return planner.createPlan(
+        request, planner.selectCut(request.target()), new BasePages(reader, null));
+  }
+
+  /** Checks the new cluster, and all that the request needs. It leaves the archive unchanged. */
+  public RestorePlan planRestore(RandomGenerator random) {
+    return planRestore(findBegunRestore(), random);
+  }
+
+  RestorePlan planRestore(Optional<Epochs> begun, RandomGenerator random) {
+    epoch = begun.map(Epochs::getCurrent).orElseGet(() -> loader.reserveEpoch(random));
+    RestorePlanner planner = new RestorePlanner(reader);
+    warnOfOtherSuccessor(reader, planner, epoch);
+    return planner.createPlan(request, selectCut(planner, begun), pages);
   }
 
   /**
-   * Seals the archive, and checks all that the restore needs. The seal stops the former cluster for
-   * good, so it follows the checks of the new cluster, the key and the target.
+   * Stops the former cluster for good. Returns the plan for the sealed archive, which can have
+   * grown since {@code checked}.
    */
-  public RestorePlan planRestore(Cut.Target target, RandomGenerator random) {
-    Optional<Epochs> begun = loader.findBegunRestore();
-    if (!isTest && begun.isPresent() && begun.get().getState().hasStandby()) {
-      throw new NomadtreeException(
-          ErrorCode.MALFORMED, "the cluster is a standby; finish it with 'cluster promote'");
+  public RestorePlan sealArchive(RestorePlan checked) {
+    // The cluster of an earlier restore can still come to serve, so its epoch ends too.
+    for (int sealed = new RestorePlanner(reader).getNewestEpoch(); sealed != epoch; ) {
+      sealed = new Seals(reader).sealEpoch(sealed, epoch);
     }
-    epoch = begun.map(Epochs::getCurrent).orElseGet(() -> BackupLoader.createEpoch(random));
+    isSealed = true;
+    Optional<Epochs> begun = findBegunRestore();
     RestorePlanner planner = new RestorePlanner(reader);
-    if (!isTest) {
-      planner.checkCovered(selectCut(planner, target, begun));
-      sealArchive(planner.getNewestEpoch(), epoch);
-      planner = new RestorePlanner(reader);
-    }
-    return planner.createPlan(selectCut(planner, target, begun), pages);
+    Cut cut = selectCut(planner, begun);
+    return cut.equals(checked.cut())
+        ? planner.completePlan(request, checked.base(), checked.logs())
+        : planner.createPlan(request, cut, pages);
   }
 
-  /** Loads the base and the log. The cluster serves nothing yet. */
+  /** Loads all but the tail. The cluster serves nothing yet. */
   public void loadCut(RestorePlan plan, int maxPageBytes) {
-    addErasures();
-    loadCut(plan, maxPageBytes, EpochState.newBuilder());
+    plan.erasures().forEach(loader::addErasure);
+    LogReplayer replayer = loadHistory(plan, maxPageBytes, EpochState.newBuilder());
+    replayer.addNewestSettings(plan);
+    replayer.finishReplay();
   }
 
-  /** The cluster repeats them before it serves. */
-  void addErasures() {
-    for (String name : reader.listDirectory(ErasureArchive.DIRECTORY)) {
-      if (!name.matches(".*/[0-9a-f]{16}")) {
-        continue;
-      }
-      loader.addErasure(
-          reader.readObject(
-              name, (_, content) -> Messages.parse(ErasureDocument.parser(), content)));
-    }
-  }
-
-  /** {@code proposed} can have the first step of a standby. */
-  void loadCut(RestorePlan plan, int maxPageBytes, EpochState.Builder proposed) {
+  /**
+   * Loads the base, and returns an unfinished replay of the log. {@code proposed} can have the
+   * first step of a standby.
+   */
+  LogReplayer loadHistory(RestorePlan plan, int maxPageBytes, EpochState.Builder proposed) {
     loader.beginRestore(
         proposed
             .addAllOrigins(plan.origins())
@@ -97,93 +91,44 @@ public final class ArchiveRestore {
                     .setEpoch(epoch)
                     .setParentEpoch(plan.cut().epoch())
                     .setTimestamp(plan.cut().timestamp())
-                    .setIsLatestCut(plan.isLatest() && !isTest))
+                    .setIsLatestCut(plan.isLatest() && isSealed))
             .setRestoredBase(plan.base().getTimestamp())
             .build());
     pages.loadPages(plan.base(), loader);
+
     LogReplayer replayer =
         new LogReplayer(loader, reader.awaiter(), plan.base().getTimestamp(), maxPageBytes);
     for (RestorePlan.EpochLog log : plan.logs()) {
       LogMerger.mergeBlocks(reader, log.blocks())
           .forEach(entry -> replayer.addEntry(entry, log.cut()));
     }
-    plan.access().ifPresent(replayer::addAccess);
-    replayer.finishReplay();
+    return replayer;
   }
 
-  /**
-   * Returns the chunks of the cut's epoch that have a verdict above the cut, ascending by their
-   * last verdict. A shard's part ends, with a warning, at a segment that is missing or damaged.
-   */
-  public Iterator<StoredChunk> readTail(RestorePlan plan) {
-    RestorePlan.EpochLog log = plan.logs().getLast();
-    int cutEpoch = plan.cut().epoch();
-    List<LogScanner.Block> blocks = new ArrayList<>(log.blocks());
-    for (String directory : reader.listNumbered(ArchiveNames.getSegmentDirectory(cutEpoch))) {
-      int shardId = (int) ArchiveNames.parseNumber(directory);
-      new LogScanner(reader, cutEpoch, shardId, blocks)
-          .scanSegments(LogScanner.getNextPosition(log.end(), shardId), LogScanner.UNLIMITED)
-          .ifPresent(
-              damage ->
-                  reader.warn(
-                      "The tail of shard %d ends early: %s."
-                          .formatted(shardId, damage.error().getMessage())));
+  private Optional<Epochs> findBegunRestore() {
+    Optional<Epochs> begun = loader.findBegunRestore();
+    if (begun.isPresent() && begun.get().getState().hasStandby()) {
+      throw new NomadtreeException(
+          ErrorCode.MALFORMED, "the cluster is a standby; finish it with 'cluster promote'");
     }
-    blocks.removeIf(block -> block.highestTimestamp() <= log.cut());
-    return LogMerger.mergeBlocks(reader, blocks)
-        .filter(entry -> entry.getTimestamp() > log.cut())
-        .map(entry -> entry.getDecision())
-        .filter(decision -> !decision.getCompressedChunk().isEmpty())
-        .map(
-            decision ->
-                ChunkCodec.decodeDecided(
-                    decision.getCompressedChunk(), decision.getPartitionWritesList()))
-        .iterator();
+    return begun;
   }
 
   /** A second run keeps the cut of the first, although an unsealed archive has grown. */
-  private static Cut selectCut(RestorePlanner planner, Cut.Target target, Optional<Epochs> begun) {
+  private Cut selectCut(RestorePlanner planner, Optional<Epochs> begun) {
     return begun
-        .filter(_ -> target.equals(Cut.Target.LATEST))
+        .filter(_ -> request.target().equals(Cut.Target.LATEST))
         .flatMap(epochs -> planner.findCut(epochs.getState().getOriginsList().getLast()))
-        .orElseGet(() -> planner.selectCut(target));
+        .orElseGet(() -> planner.selectCut(request.target()));
   }
 
-  /**
-   * Ends {@code newestEpoch}. If an earlier restore has done that, it ends the epoch of that
-   * restore, whose cluster can still come to serve.
-   */
-  void sealArchive(int newestEpoch, int successorEpoch) {
-    for (int sealed = newestEpoch; sealed != successorEpoch; ) {
-      Manifests.Last last = reader.awaiter().await(Manifests.findLast(reader.store(), sealed));
-      if (last.manifest().hasSeal()) {
-        sealed = last.manifest().getSeal().getSuccessorEpoch();
-      } else {
-        ArchiveManifest seal =
-            ArchiveManifest.newBuilder()
-                .setEpoch(sealed)
-                .setNumber(last.number() + 1)
-                .setSeal(ArchiveSeal.newBuilder().setSuccessorEpoch(successorEpoch))
-                .build();
-        appendSeal(seal);
-      }
-    }
-  }
-
-  /** A cluster that still runs can take the next numbers faster than a listing finds them. */
-  private void appendSeal(ArchiveManifest first) {
-    ArchiveManifest seal = first;
-    while (!reader
-        .awaiter()
-        .await(
-            reader
-                .store()
-                .putObjectIfAbsent(
-                    ArchiveFormat.getName(seal), ArchiveFormat.encodeManifest(seal)))) {
-      if (reader.readObject(ArchiveFormat.getName(seal), ArchiveFormat::decodeManifest).hasSeal()) {
-        return;
-      }
-      seal = seal.toBuilder().setNumber(seal.getNumber() + 1).build();
+  private static void warnOfOtherSuccessor(
+      ArchiveReader reader, RestorePlanner planner, int ownEpoch) {
+    OptionalInt successor = new Seals(reader).findSuccessor(planner.getNewestEpoch());
+    if (successor.isPresent() && successor.getAsInt() != ownEpoch) {
+      reader.warn(
+          "An earlier restore has sealed this archive for epoch %d, which has no commit here. If that cluster has served, its own archive is the newer one."
+              .formatted(successor.getAsInt()));
     }
   }
 }

@@ -72,10 +72,11 @@ final class ArchivedEpoch {
 
   private static Optional<ArchivedEpoch> openEpoch(ArchiveReader reader, int epoch) {
     long firstNumber = reader.awaiter().await(Manifests.findFirstNumber(reader.store(), epoch));
-    if (firstNumber == 0) {
+    long lastNumber = reader.awaiter().await(Manifests.findLastNumber(reader.store(), epoch));
+    // The retention leaves only the seal of an expired epoch.
+    if (firstNumber == 0 || (firstNumber > 1 && firstNumber == lastNumber)) {
       return Optional.empty();
     }
-    long lastNumber = reader.awaiter().await(Manifests.findLastNumber(reader.store(), epoch));
 
     DamagedObjectException damage = null;
     for (long number = lastNumber;
@@ -156,8 +157,11 @@ final class ArchivedEpoch {
     return findIntact(findFirstNumber(isGood.negate()) - 1, firstNumber, -1);
   }
 
-  /** Returns the newest list of revocations and token endings that is intact. */
-  Optional<TokenEndingList> readAccess() {
+  /**
+   * Returns the newest list of revocations and token endings that is intact. {@code losses} gets a
+   * phrase if that is an earlier one.
+   */
+  Optional<TokenEndingList> readAccess(List<String> losses) {
     for (long age = 0; last.getNumber() - age >= firstNumber; age = 2 * age + 1) {
       ArchiveManifest manifest =
           findIntact(last.getNumber() - age, last.getNumber(), 1).orElse(last);
@@ -172,7 +176,7 @@ final class ArchivedEpoch {
                     .getList());
       } catch (DamagedObjectException e) {
         if (age == 0) {
-          reader.warn("Repeat the latest revocations and token endings: " + e.getMessage() + ".");
+          losses.add(e.getMessage() + ", which has the latest revocations and token endings");
         }
       }
     }

@@ -60,6 +60,20 @@ public final class BackupLoader {
     return random.nextInt(2, Integer.MAX_VALUE);
   }
 
+  /** Returns the epoch that all runs of a restore into this cluster use. The first chooses it. */
+  int reserveEpoch(RandomGenerator random) {
+    int proposed = createEpoch(random);
+    Epochs root =
+        new Epochs(
+            callRoot(BackupRequest.newBuilder().setReadState(true).setProposedEpoch(proposed))
+                .getEpochState());
+    if (root.isRestored()) {
+      return root.getCurrent();
+    }
+    // A node of release 0.4.0 stores no proposal.
+    return root.getState().getProposedEpoch() != 0 ? root.getState().getProposedEpoch() : proposed;
+  }
+
   /**
    * Returns the state of the restore that has begun on the cluster, if any. Throws unless the
    * cluster awaits a restore.

@@ -11,11 +11,13 @@ import io.nomadtree.server.rpc.KeyRange;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -35,6 +37,8 @@ final class BasePages {
   /** The keys of each page that a node has checked. */
   private final Map<String, KeyRange> rangesByName = new ConcurrentHashMap<>();
 
+  private final Set<BaseBackup> verifiedBases = new HashSet<>();
+
   /** Without {@code client}, the command checks all pages. */
   BasePages(ArchiveReader reader, @Nullable BackupClient client) {
     this.reader = reader;
@@ -43,10 +47,14 @@ final class BasePages {
 
   /** Throws a {@code DamagedObjectException} if a page is missing or damaged. */
   void verifyPages(BaseBackup base) {
+    if (verifiedBases.contains(base)) {
+      return;
+    }
     reader
         .awaiter()
         .awaitAll(
             base.getPageIdsList(), reader.parallelism(), id -> verifyPage(getName(base, id), id));
+    verifiedBases.add(base);
   }
 
   /**

@@ -16,7 +16,6 @@ import io.nomadtree.server.proto.StoredChunk;
 import io.nomadtree.server.proto.StoredConsumer;
 import io.nomadtree.server.proto.StoredRules;
 import io.nomadtree.server.proto.StoredTransaction;
-import io.nomadtree.server.proto.TokenEndingList;
 import io.nomadtree.server.rpc.KeyRange;
 import io.nomadtree.server.shard.ChunkCodec;
 import io.nomadtree.server.shard.ShardKeys;
@@ -71,10 +70,17 @@ final class LogReplayer {
     }
   }
 
-  /** Replaces the revocations. They can differ between two runs, so they get the last page. */
-  void addAccess(TokenEndingList access) {
+  /**
+   * Adds the revocations, and the secret of the tail. Each can differ between two runs, so each has
+   * a page of its own after the log.
+   */
+  void addNewestSettings(RestorePlan plan) {
     sendPage();
-    addRecord(BackupRecord.newBuilder().setAccess(access));
+    plan.access().ifPresent(access -> addRecord(BackupRecord.newBuilder().setAccess(access)));
+    if (!plan.tail().idempotencySecret().isEmpty()) {
+      sendPage();
+      addRootEntry(ShardKeys.getIdempotencySecretKey(), plan.tail().idempotencySecret());
+    }
   }
 
   /** Returns once the shards have applied everything. */

@@ -1,5 +1,6 @@
 package io.nomadtree.server.restore;
 
+import com.google.protobuf.ByteString;
 import io.nomadtree.server.archive.ArchiveNames;
 import io.nomadtree.server.objectstore.DamagedObjectException;
 import io.nomadtree.server.proto.ArchiveEntry;
@@ -10,28 +11,40 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Optional;
+import java.util.OptionalLong;
 
 /**
  * Checks a range of one shard's segments, and groups them into the blocks that a {@link LogMerger}
- * loads. It stops at the first segment that is missing or damaged. For one use.
+ * loads. For one use.
  */
 final class LogScanner {
+  /** Stands for the first segment that exists. */
+  static final long FIRST_EXISTING = -1;
+
   /** Stands for the end of the segments that exist. */
   static final long UNLIMITED = Long.MAX_VALUE;
 
   private static final int MAX_BLOCK_BYTES = 1 << 20;
   private static final int MAX_BLOCK_SEGMENTS = 64;
 
-  /** Consecutive segments, with the range of their entries' timestamps. */
+  /**
+   * Consecutive segments, with the range of their entries' timestamps, and any secret that they
+   * set.
+   */
   @SuppressWarnings("ArrayRecordComponent") // A day can have millions of positions.
   record Block(
-      int epoch, int shardId, long[] positions, long lowestTimestamp, long highestTimestamp) {}
+      int epoch,
+      int shardId,
+      long[] positions,
+      long lowestTimestamp,
+      long highestTimestamp,
+      ByteString idempotencySecret) {}
 
-  /** The segment at {@code position} is the shard's first that is missing or damaged. */
+  /** The segment at {@code position} is missing or damaged. */
   record Damage(int shardId, long position, DamagedObjectException error) {
     /** Returns whether the cut of {@code manifest} needs nothing from the position on. */
     boolean follows(ArchiveManifest manifest) {
-      return getNextPosition(manifest, shardId) <= position;
+      return findNextPosition(manifest, shardId).orElse(0) <= position;
     }
   }
 
@@ -41,6 +54,7 @@ final class LogScanner {
   private final List<Block> blocks;
   private final List<Long> blockPositions = new ArrayList<>();
   private LongSummaryStatistics blockTimestamps = new LongSummaryStatistics();
+  private ByteString blockSecret = ByteString.EMPTY;
   private long blockBytes;
   private long position;
 
@@ -52,25 +66,55 @@ final class LogScanner {
     this.blocks = blocks;
   }
 
-  /** Returns 0 if {@code manifest} lacks the shard. */
-  static long getNextPosition(ArchiveManifest manifest, int shardId) {
+  /** Returns an empty result if {@code manifest} lacks the shard. */
+  static OptionalLong findNextPosition(ArchiveManifest manifest, int shardId) {
     return manifest.getShardsList().stream()
         .filter(shard -> shard.getShardId() == shardId)
         .mapToLong(ManifestShard::getNextPosition)
-        .findFirst()
-        .orElse(0);
+        .findFirst();
   }
 
   /**
-   * Scans from {@code firstPosition}, or from the first segment if that is 0, up to but excluding
-   * {@code endPosition}.
+   * Adds the segments between two manifests to {@code blocks}. Returns the first damage of each
+   * shard that has any.
+   */
+  static List<Damage> scanRounds(
+      ArchiveReader reader, ArchiveManifest start, ArchiveManifest end, List<Block> blocks) {
+    List<Damage> damages = new ArrayList<>();
+    for (ManifestShard shard : end.getShardsList()) {
+      new LogScanner(reader, end.getEpoch(), shard.getShardId(), blocks)
+          .scanSegments(
+              Math.max(
+                  shard.getFirstPosition(), findNextPosition(start, shard.getShardId()).orElse(0)),
+              shard.getNextPosition())
+          .ifPresent(damages::add);
+    }
+    return damages;
+  }
+
+  /** As {@link #scanSegments}, but it continues with the next segment after each damage. */
+  List<Damage> scanPastDamage(long firstPosition, long endPosition) {
+    List<Damage> damages = new ArrayList<>();
+    for (Optional<Damage> damage = scanSegments(firstPosition, endPosition); damage.isPresent(); ) {
+      damages.add(damage.get());
+      damage =
+          scanSegments(findPositionAfter(damage.get().position).orElse(endPosition), endPosition);
+    }
+    return damages;
+  }
+
+  /**
+   * Scans from {@code firstPosition} up to but excluding {@code endPosition}, and stops at the
+   * first segment that is missing or damaged.
    */
   Optional<Damage> scanSegments(long firstPosition, long endPosition) {
     position = firstPosition;
+    if (position >= endPosition) {
+      return Optional.empty();
+    }
     try {
-      for (String group : reader.listNumbered(ArchiveNames.getSegmentDirectory(epoch, shardId))) {
-        String name = ArchiveNames.getSegmentName(epoch, shardId, position);
-        if (position < endPosition && (name.startsWith(group) || name.compareTo(group) < 0)) {
+      for (String group : listGroupsFrom(Math.max(position, 0))) {
+        if (position < endPosition) {
           scanGroup(group, endPosition);
         }
       }
@@ -83,6 +127,21 @@ final class LogScanner {
     } finally {
       endBlock();
     }
+  }
+
+  private Optional<Long> findPositionAfter(long previous) {
+    return listGroupsFrom(previous).stream()
+        .flatMap(group -> reader.listNumbered(group).stream())
+        .map(ArchiveNames::parseNumber)
+        .filter(listed -> listed > previous)
+        .findFirst();
+  }
+
+  private List<String> listGroupsFrom(long firstPosition) {
+    String name = ArchiveNames.getSegmentName(epoch, shardId, firstPosition);
+    return reader.listNumbered(ArchiveNames.getSegmentDirectory(epoch, shardId)).stream()
+        .filter(group -> name.startsWith(group) || name.compareTo(group) < 0)
+        .toList();
   }
 
   private void scanGroup(String group, long endPosition) {
@@ -101,15 +160,18 @@ final class LogScanner {
   }
 
   private void addSegment(ArchiveSegment segment) {
-    if (position != 0 && segment.getFirstPosition() != position) {
+    if (position != FIRST_EXISTING && segment.getFirstPosition() != position) {
       throw createMissingError();
     }
     position = segment.getFirstPosition() + segment.getEntriesCount();
     blockPositions.add(segment.getFirstPosition());
     blockBytes += segment.getSerializedSize();
-    segment.getEntriesList().stream()
-        .mapToLong(ArchiveEntry::getTimestamp)
-        .forEach(blockTimestamps);
+    for (ArchiveEntry entry : segment.getEntriesList()) {
+      blockTimestamps.accept(entry.getTimestamp());
+      if (!entry.getSettings().getIdempotencySecret().isEmpty()) {
+        blockSecret = entry.getSettings().getIdempotencySecret();
+      }
+    }
     if (blockBytes >= MAX_BLOCK_BYTES || blockPositions.size() == MAX_BLOCK_SEGMENTS) {
       endBlock();
     }
@@ -123,10 +185,12 @@ final class LogScanner {
               shardId,
               blockPositions.stream().mapToLong(Long::longValue).toArray(),
               blockTimestamps.getMin(),
-              blockTimestamps.getMax()));
+              blockTimestamps.getMax(),
+              blockSecret));
     }
     blockPositions.clear();
     blockTimestamps = new LongSummaryStatistics();
+    blockSecret = ByteString.EMPTY;
     blockBytes = 0;
   }
 

@@ -4,14 +4,17 @@ import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.core.Timestamps;
 import io.nomadtree.protocol.EpochOrigin;
 import io.nomadtree.protocol.ErrorCode;
+import io.nomadtree.server.erasure.ErasureArchive;
+import io.nomadtree.server.erasure.ErasureCopies;
 import io.nomadtree.server.objectstore.DamagedObjectException;
 import io.nomadtree.server.proto.ArchiveManifest;
 import io.nomadtree.server.proto.BaseBackup;
-import io.nomadtree.server.proto.ManifestShard;
+import io.nomadtree.server.proto.ErasureDocument;
+import io.nomadtree.server.proto.TokenEndingList;
 import io.nomadtree.server.runtime.Failures;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -23,6 +26,7 @@ import java.util.stream.Stream;
  * message that names the last good cut.
  */
 final class RestorePlanner {
+
   /** An epoch whose history up to {@code cut} is a part of the restored one. */
   private record Ancestor(ArchivedEpoch epoch, long cut, ArchiveManifest end) {}
 
@@ -42,14 +46,6 @@ final class RestorePlanner {
 
   int getNewestEpoch() {
     return epochs.getLast().getEpoch();
-  }
-
-  /**
-   * Returns the plan of the latest cut for a cluster that already holds {@code base} and {@code
-   * log}.
-   */
-  RestorePlan createLatestPlan(BaseBackup base, RestorePlan.EpochLog log) {
-    return completePlan(selectCut(Cut.Target.LATEST), base, List.of(log));
   }
 
   /** Returns the last manifest of a round, and throws if a later one is damaged. */
@@ -79,23 +75,7 @@ final class RestorePlanner {
     return findEpoch(origin.getParentEpoch()).map(parent -> Cut.of(parent, origin.getTimestamp()));
   }
 
-  /** Throws unless the archive has a base for {@code cut}. It reads no page or segment. */
-  void checkCovered(Cut cut) {
-    if (listCandidates(cut).isEmpty()) {
-      ArchivedEpoch epoch = getEpoch(cut);
-      long completeAfter =
-          epoch
-              .findManifestThrough(cut.timestamp())
-              .map(ArchiveManifest::getCompleteAfter)
-              .orElse(0L);
-      throw createDamageError(
-          "the archive has no base backup with a complete log up to " + cut.formatTimestamp(),
-          findLastCut(epoch, manifest -> manifest.getCompleteAfter() < completeAfter));
-    }
-  }
-
-  RestorePlan createPlan(Cut cut, BasePages pages) {
-    checkCovered(cut);
+  RestorePlan createPlan(RestoreRequest request, Cut cut, BasePages pages) {
     DamagedObjectException baseDamage = null;
     for (Candidate candidate : listCandidates(cut)) {
       try {
@@ -105,34 +85,94 @@ final class RestorePlanner {
         baseDamage = e;
         continue;
       }
-      return createPlan(cut, candidate);
+      List<RestorePlan.EpochLog> logs = new ArrayList<>();
+      for (Ancestor ancestor : candidate.ancestors) {
+        logs.add(
+            scanLog(
+                ancestor,
+                logs.isEmpty() ? candidate.base.getStart() : ArchiveManifest.getDefaultInstance()));
+      }
+      return completePlan(request, candidate.base, logs);
     }
-    throw createError(
-        Objects.requireNonNull(baseDamage).getMessage() + ", and no earlier base backup is intact");
+    throw baseDamage == null
+        ? createNoBaseError(cut)
+        : createError(baseDamage.getMessage() + ", and no earlier base backup is intact");
   }
 
-  private RestorePlan createPlan(Cut cut, Candidate candidate) {
-    List<RestorePlan.EpochLog> logs = new ArrayList<>();
-    for (Ancestor ancestor : candidate.ancestors) {
-      logs.add(
-          scanLog(
-              ancestor,
-              logs.isEmpty() ? candidate.base.getStart() : ArchiveManifest.getDefaultInstance()));
-    }
-    return completePlan(cut, candidate.base, logs);
-  }
+  /**
+   * Checks the rest of what {@code request} needs, once {@code base} and {@code logs} are checked.
+   */
+  RestorePlan completePlan(
+      RestoreRequest request, BaseBackup base, List<RestorePlan.EpochLog> logs) {
+    ArchivedEpoch cutEpoch = findEpoch(logs.getLast().end().getEpoch()).orElseThrow();
+    Cut cut = Cut.of(cutEpoch, logs.getLast().cut());
+    TailPlanner tailPlanner =
+        new TailPlanner(
+            reader, epochs.subList(epochs.indexOf(cutEpoch), epochs.size()), logs.getLast());
+    ArchivedTail tail = request.replaysTail() ? tailPlanner.planTail() : ArchivedTail.EMPTY;
+    List<String> losses = new ArrayList<>();
+    tailPlanner.getProblems().forEach(problem -> losses.add(problem.description()));
 
-  private RestorePlan completePlan(Cut cut, BaseBackup base, List<RestorePlan.EpochLog> logs) {
     ArchivedEpoch newest = epochs.getLast();
     ArchiveManifest last = newest.getLastManifest();
+    Optional<TokenEndingList> access = newest.readAccess(losses);
+    List<ErasureDocument> erasures = readErasures(last, losses);
+    if (!losses.isEmpty() && !request.acceptsLoss()) {
+      throw createLossError(losses, tailPlanner.getProblems());
+    }
     return new RestorePlan(
         cut,
-        getEpoch(cut).getOrigins(),
+        cutEpoch.getOrigins(),
         base,
         logs,
-        newest.readAccess(),
-        Math.max(last.getTimestamp(), last.getCeiling()),
-        cut.timestamp() == last.getTimestamp() && newest.getDamageAtEnd().isEmpty());
+        tail,
+        access,
+        erasures,
+        Math.max(Math.max(last.getTimestamp(), last.getCeiling()), tail.getHighestTimestamp()),
+        cut.timestamp() == last.getTimestamp() && newest.getDamageAtEnd().isEmpty(),
+        losses);
+  }
+
+  private List<ErasureDocument> readErasures(ArchiveManifest last, List<String> losses) {
+    List<String> names = reader.awaiter().await(ErasureCopies.listNames(reader.store()));
+    if (names.size() < last.getErasureCount()) {
+      losses.add(
+          "%s has %d of %d erasures"
+              .formatted(ErasureArchive.DIRECTORY, names.size(), last.getErasureCount()));
+    }
+    List<ErasureDocument> erasures = new ArrayList<>();
+    for (String name : names) {
+      try {
+        erasures.add(reader.readObject(name, ErasureCopies::decodeDocument));
+      } catch (DamagedObjectException e) {
+        losses.add(e.getMessage() + ", so that erasure has to be repeated");
+      }
+    }
+    return erasures;
+  }
+
+  private NomadtreeException createNoBaseError(Cut cut) {
+    ArchivedEpoch epoch = getEpoch(cut);
+    long completeAfter =
+        epoch
+            .findManifestThrough(cut.timestamp())
+            .map(ArchiveManifest::getCompleteAfter)
+            .orElse(0L);
+    return createDamageError(
+        "the archive has no base backup with a complete log up to " + cut.formatTimestamp(),
+        findLastCut(epoch, manifest -> manifest.getCompleteAfter() < completeAfter));
+  }
+
+  private NomadtreeException createLossError(
+      List<String> losses, List<TailPlanner.Problem> tailProblems) {
+    String message = RestorePlan.formatLosses(losses) + "; --accept-loss goes on without that";
+
+    return createError(
+        tailProblems.stream()
+            .flatMap(problem -> findLastCut(problem.epoch(), problem.isGood()).stream())
+            .min(Comparator.comparingLong(Cut::timestamp))
+            .map(cut -> message + "; without a replay, " + describeLastGoodCut(cut))
+            .orElse(message));
   }
 
   /**
@@ -164,15 +204,8 @@ final class RestorePlanner {
 
   private RestorePlan.EpochLog scanLog(Ancestor ancestor, ArchiveManifest start) {
     List<LogScanner.Block> blocks = new ArrayList<>();
-    List<LogScanner.Damage> damages = new ArrayList<>();
-    for (ManifestShard shard : ancestor.end.getShardsList()) {
-      int shardId = shard.getShardId();
-      new LogScanner(reader, ancestor.epoch.getEpoch(), shardId, blocks)
-          .scanSegments(
-              Math.max(shard.getFirstPosition(), LogScanner.getNextPosition(start, shardId)),
-              shard.getNextPosition())
-          .ifPresent(damages::add);
-    }
+    List<LogScanner.Damage> damages = LogScanner.scanRounds(reader, start, ancestor.end, blocks);
+
     if (!damages.isEmpty()) {
       throw createDamageError(
           damages.stream()
@@ -209,12 +242,15 @@ final class RestorePlanner {
   private static NomadtreeException createDamageError(String problem, Optional<Cut> lastGoodCut) {
     return createError(
         problem
+            + "; "
             + lastGoodCut
-                .map(
-                    cut ->
-                        "; the last good cut is %s, so restore with --at %s"
-                            .formatted(cut.formatTimestamp(), Timestamps.format(cut.timestamp())))
-                .orElse("; the archive has no earlier cut"));
+                .map(RestorePlanner::describeLastGoodCut)
+                .orElse("the archive has no earlier cut"));
+  }
+
+  private static String describeLastGoodCut(Cut cut) {
+    return "the last good cut is %s, so restore with --at %s"
+        .formatted(cut.formatTimestamp(), Timestamps.format(cut.timestamp()));
   }
 
   private static NomadtreeException createError(String message) {

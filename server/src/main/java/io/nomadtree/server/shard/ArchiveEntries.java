@@ -110,7 +110,47 @@ final class ArchiveEntries {
         case INDEX_CATALOG ->
             settings.setIndexCatalog(Messages.parse(IndexCatalog.parser(), value));
         case TIMELINE -> settings.setTimeline(Messages.parse(TimeCorrections.parser(), value));
-        case null, default -> {}
+        // A decision has them, or another entry has derived them from its records.
+        case NODES, RECORDS, LINKS, RESOLUTIONS, TRANSACTIONS, PACKS, INDEX_MARKERS -> {}
+        // The archive has an object for each erasure.
+        case ERASURES, ERASED_NODES -> {}
+        // Without this marker, a restored cluster only looks for more IDs.
+        case NO_LEGACY_IDS -> {}
+        // A restore derives or omits them.
+        case COUNTERS,
+            PREPARED_ROUNDS,
+            DECISIONS,
+            TRANSACTION_IDS,
+            RETENTION_SAMPLES,
+            PRUNED_CHUNK,
+            CHECKPOINTS,
+            HEADS,
+            SEGMENTS,
+            DIRTY_MARKERS,
+            LAYOUT,
+            EPOCH,
+            SPLIT,
+            TRIMMED_SPLIT,
+            OVERRIDE,
+            DEFERRED_POSITIONS,
+            CLOCK_STEPS,
+            RETRY_LINKS,
+            RETRY_LINKS_COMPLETE,
+            ARCHIVE_STATE,
+            ARCHIVE_QUEUE,
+            WAITING_LINKS,
+            WAITING_LINKS_COMPLETE,
+            WAITING_LINKS_RECEIVED,
+            REPLACED_RESOLUTIONS,
+            READ_LEASES,
+            PURGE_MARK,
+            INDEX_STATE,
+            INDEX_ENTRIES,
+            INDEX_PENDING,
+            POSITION_LEASES,
+            SWEEP_JOB,
+            SWEEP_PROGRESS -> {}
+        case null -> {}
       }
     }
     for (ByteString key : writes.getDeletedKeysList()) {

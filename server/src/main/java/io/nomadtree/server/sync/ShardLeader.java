@@ -10,6 +10,7 @@ import io.nomadtree.server.archive.ArchiveSettings;
 import io.nomadtree.server.archive.ShardArchiver;
 import io.nomadtree.server.backup.BackupService;
 import io.nomadtree.server.backup.BaseScheduler;
+import io.nomadtree.server.backup.StoreInventory;
 import io.nomadtree.server.backup.TailUpload;
 import io.nomadtree.server.commit.AncestorCache;
 import io.nomadtree.server.commit.Coordinator;
@@ -136,7 +137,7 @@ final class ShardLeader {
     hasUnfinishedOverride =
         StoredOverride.isUnfinished(leadership.getState().getStore(), leadership.getTerm());
     StoredOverride.logDetachedSubtrees(leadership);
-    backups = new BackupService(leadership, gate, shared.isRestoreTarget, shared.archive.store());
+    backups = new BackupService(leadership, gate, shared.isRestoreTarget, shared.archive);
     VerdictFence fence = new VerdictFence(leadership, gate, coordinator);
     archiver =
         new ShardArchiver(
@@ -145,6 +146,7 @@ final class ShardLeader {
             router,
             shared.archive,
             shared.archiveMemory,
+            new StoreInventory(leadership, shared.archive, this::getErasures),
             backups::awaitsRestore);
     retryLinks = new RetryLinkMigration(leadership, router, backups::awaitsRestore);
     inspection =
@@ -190,8 +192,7 @@ final class ShardLeader {
         LegacyTransactionIds.storeMarkerIfProven(leadership);
       }
       BaseScheduler bases =
-          new BaseScheduler(
-              leadership, router, shared.archive, archiver::runRound, backups::awaitsRestore);
+          new BaseScheduler(leadership, router, shared.archive, archiver, backups::awaitsRestore);
       bases.start();
       erasures.startEraser(bases);
       new HorizonPlanner(
@@ -202,6 +203,10 @@ final class ShardLeader {
           .start();
       new TimelineKeeper(leadership, backups::awaitsRestore).start();
     }
+  }
+
+  private ErasureService getErasures() {
+    return erasures;
   }
 
   void close() {

@@ -10,15 +10,20 @@ import io.nomadtree.protocol.ReplicaStatus;
 import io.nomadtree.server.archive.ArchiveFormat;
 import io.nomadtree.server.archive.ArchiveNames;
 import io.nomadtree.server.archive.ArchiveSettings;
+import io.nomadtree.server.backup.BackupFormat;
+import io.nomadtree.server.backup.BackupService;
 import io.nomadtree.server.proto.ArchiveManifest;
 import io.nomadtree.server.proto.ArchiveSeal;
+import io.nomadtree.server.proto.BackupRequest;
 import io.nomadtree.server.retention.RetentionPolicy;
 import io.nomadtree.server.simulation.MemoryObjectStore;
 import io.nomadtree.server.simulation.MemoryStorageEngine;
 import io.nomadtree.server.simulation.SimulatedNode;
 import io.nomadtree.server.simulation.Simulation;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 /** A cluster stops if the archive shows that it is replaced, out of date, or not the owner. */
@@ -52,6 +57,46 @@ final class ArchiveFenceScriptTest extends ArchiveTestBase {
     restartNodes();
 
     assertStopped("has replaced this cluster");
+  }
+
+  @Test
+  void stopsAlsoIfTheRootsLeaderCannotReadTheArchive() {
+    MemoryObjectStore unreachable = new MemoryObjectStore(simulation);
+    unreachable.setDown(true);
+    Set<Integer> cutOffNodeIds = new HashSet<>();
+    cluster.setArchive(
+        process ->
+            ArchiveSettings.createDefault(
+                "memory",
+                createDelegatingStore(
+                    () ->
+                        (cutOffNodeIds.contains(process.getNodeId()) ? unreachable : store)
+                            .connect(process))));
+    restartNodes();
+    sealArchive();
+    cutOffNodeIds.add(getNode().getReadServices().router().findLeaderNodeId(1));
+
+    simulation.runFor(20_000);
+
+    assertStopped("has replaced this cluster");
+  }
+
+  @Test
+  void servesABackupAfterItHasStopped() {
+    sealArchive();
+    commit(rep);
+    simulation.runFor(11_000);
+    BackupRequest begin =
+        BackupRequest.newBuilder()
+            .setFormatVersion(BackupFormat.VERSION)
+            .setBeginBackup(ByteString.copyFrom(new byte[BackupService.SECRET_BYTES]))
+            .build();
+
+    assertThat(
+            simulation
+                .await(getNode().runBackupStep(SimulatedCluster.OPERATOR, begin), 60_000)
+                .getHasStopped())
+        .isTrue();
   }
 
   @Test

@@ -10,6 +10,7 @@ import io.nomadtree.server.restore.Awaiter;
 import io.nomadtree.server.restore.BackupLoader;
 import io.nomadtree.server.restore.Cut;
 import io.nomadtree.server.restore.RestorePlan;
+import io.nomadtree.server.restore.RestoreRequest;
 import io.nomadtree.server.restore.Standby;
 import io.nomadtree.server.rpc.Futures;
 import io.nomadtree.server.simulation.MemoryObjectStore;
@@ -88,7 +89,7 @@ final class ArchiveOperator {
   }
 
   RestorePlan verifyArchive(Cut.Target target) {
-    return ArchiveRestore.verifyArchive(reader, target);
+    return ArchiveRestore.verifyArchive(reader, RestoreRequest.ofCut(target));
   }
 
   BackupLoader createLoader() {
@@ -102,7 +103,9 @@ final class ArchiveOperator {
   /** Returns the origin of the new epoch. */
   EpochOrigin promoteStandby() {
     BackupLoader loader = createLoader();
-    RestorePlan plan = Standby.open(reader, loader, pageBytes, simulation.getRandom()).promote();
+    RestorePlan plan =
+        Standby.open(reader, loader, pageBytes, simulation.getRandom())
+            .promote(/* acceptsLoss= */ false);
     return loader
         .finishRestore(plan.base().getHorizon(), plan.lostCeiling())
         .getState()
@@ -113,9 +116,10 @@ final class ArchiveOperator {
   /** Returns the origin of the new epoch. */
   EpochOrigin restoreArchive(Cut.Target target, boolean isTest) {
     BackupLoader loader = createLoader();
-    ArchiveRestore restore = new ArchiveRestore(reader, loader, isTest);
+    ArchiveRestore restore = new ArchiveRestore(reader, loader, RestoreRequest.ofCut(target));
     try {
-      RestorePlan plan = restore.planRestore(target, simulation.getRandom());
+      RestorePlan checked = restore.planRestore(simulation.getRandom());
+      RestorePlan plan = isTest ? checked : restore.sealArchive(checked);
       restore.loadCut(plan, pageBytes);
       if (repeatsPages) {
         List.copyOf(sentPages).reversed().forEach(page -> awaiter.await(sendRequest(page)));

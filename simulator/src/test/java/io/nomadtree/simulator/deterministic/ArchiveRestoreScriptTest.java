@@ -26,6 +26,7 @@ import io.nomadtree.server.restore.ArchiveRestore;
 import io.nomadtree.server.restore.BackupLoader;
 import io.nomadtree.server.restore.Cut;
 import io.nomadtree.server.restore.RestorePlan;
+import io.nomadtree.server.restore.RestoreRequest;
 import io.nomadtree.server.rpc.Futures;
 import io.nomadtree.server.simulation.MemoryObjectStore;
 import java.time.Duration;
@@ -94,8 +95,9 @@ final class ArchiveRestoreScriptTest extends ArchiveRestoreTestBase {
     copy.getObjects().putAll(target.store.getObjects());
     ArchiveOperator operator = new ArchiveOperator(target.simulation, target.cluster, copy);
     BackupLoader loader = operator.createLoader();
-    ArchiveRestore restore = new ArchiveRestore(operator.getReader(), loader, /* isTest= */ true);
-    RestorePlan plan = restore.planRestore(Cut.Target.LATEST, target.simulation.getRandom());
+    ArchiveRestore restore =
+        new ArchiveRestore(operator.getReader(), loader, RestoreRequest.ofCut(Cut.Target.LATEST));
+    RestorePlan plan = restore.planRestore(target.simulation.getRandom());
 
     target.store.getObjects().clear();
     restore.loadCut(plan, ArchiveRestore.DEFAULT_PAGE_BYTES);
@@ -112,10 +114,11 @@ final class ArchiveRestoreScriptTest extends ArchiveRestoreTestBase {
     Target target = createTarget();
     ArchiveRestore restore =
         new ArchiveRestore(
-            target.operator.getReader(), target.operator.createLoader(), /* isTest= */ true);
+            target.operator.getReader(),
+            target.operator.createLoader(),
+            RestoreRequest.ofCut(Cut.Target.LATEST));
     restore.loadCut(
-        restore.planRestore(Cut.Target.LATEST, target.simulation.getRandom()),
-        ArchiveRestore.DEFAULT_PAGE_BYTES);
+        restore.planRestore(target.simulation.getRandom()), ArchiveRestore.DEFAULT_PAGE_BYTES);
     target.simulation.runFor(10_000);
     String name =
         target.store.getObjects().keySet().stream()
@@ -418,12 +421,16 @@ final class ArchiveRestoreScriptTest extends ArchiveRestoreTestBase {
     long cut = commitAndArchive(rep).getTimestamp();
     List<Verdict> later = List.of(commit(other), commit(rep), commitAndArchive(other));
     ArchiveOperator operator = createTarget().operator;
-    RestorePlan plan = operator.verifyArchive(Cut.Target.ofTimestamp(cut));
+    RestorePlan plan =
+        ArchiveRestore.verifyArchive(
+            operator.getReader(),
+            new RestoreRequest(
+                Cut.Target.ofTimestamp(cut), /* replaysTail= */ true, /* acceptsLoss= */ false));
 
     List<Verdict> tail = new ArrayList<>();
-    new ArchiveRestore(operator.getReader(), operator.createLoader(), /* isTest= */ true)
-        .readTail(plan)
-        .forEachRemaining(
+    plan.tail()
+        .readChunks(
+            operator.getReader(),
             chunk -> chunk.getTransactionsList().forEach(stored -> tail.add(stored.getVerdict())));
 
     assertThat(tail).isEqualTo(later);

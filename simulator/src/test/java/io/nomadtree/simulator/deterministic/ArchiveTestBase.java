@@ -1,5 +1,6 @@
 package io.nomadtree.simulator.deterministic;
 
+import com.google.protobuf.ByteString;
 import io.nomadtree.client.store.DeviceState;
 import io.nomadtree.client.store.MemoryStore;
 import io.nomadtree.core.NodeId;
@@ -88,6 +89,11 @@ abstract class ArchiveTestBase {
             ObjectStore.class.getClassLoader(),
             new Class<?>[] {ObjectStore.class},
             (_, method, arguments) -> method.invoke(delegate.get(), arguments));
+  }
+
+  static void replaceObjects(MemoryObjectStore target, Map<String, ByteString> objects) {
+    target.getObjects().clear();
+    target.getObjects().putAll(objects);
   }
 
   final void restartNodes() {

@@ -3,8 +3,10 @@ package io.nomadtree.simulator.deterministic;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import io.nomadtree.protocol.ArchiveStatus;
 import io.nomadtree.protocol.Verdict;
+import io.nomadtree.server.archive.ArchiveNames;
 import io.nomadtree.server.archive.ArchiveSettings;
 import io.nomadtree.server.backup.BackupFormat;
 import io.nomadtree.server.proto.BackupRequest;
@@ -13,7 +15,10 @@ import io.nomadtree.server.restore.Cut;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The schedule and the retention of an archive's base backups. */
 final class BaseBackupScriptTest extends ArchiveRestoreTestBase {
@@ -130,7 +135,42 @@ final class BaseBackupScriptTest extends ArchiveRestoreTestBase {
   }
 
   @Test
-  void deletesAnEarlierEpochOnceItHasExpired() {
+  void takesABaseForAnEarlierCopyThatLacksTheLastOne() {
+    commitAndArchive(rep);
+    Map<String, ByteString> copy = Map.copyOf(store.getObjects());
+    configureBases(Duration.ofSeconds(5), ArchiveSettings.DEFAULT_RETENTION);
+    awaitBaseThrough(commit(rep).getTimestamp());
+    configureBases(ArchiveSettings.DEFAULT_BASE_INTERVAL, ArchiveSettings.DEFAULT_RETENTION);
+    replaceObjects(store, copy);
+    simulation.runFor(15_000);
+    commit(rep);
+
+    assertThat(holdReply()).isTrue();
+
+    Target target = createTarget();
+    assertRestores(target, Cut.Target.LATEST);
+    assertThat(target.listVerdicts()).hasSize(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void stopsAClusterThatReturnsAfterItsEpochHasExpired(boolean isDeletedByRelease040) {
+    Target target = createExpiringTarget();
+    target.simulation.runFor(55_000);
+    replaceObjects(store, target.store.getObjects());
+    store
+        .getObjects()
+        .keySet()
+        .removeIf(name -> isDeletedByRelease040 && name.startsWith("epoch-1/"));
+
+    restartNodes();
+
+    assertThat(listStatuses())
+        .hasSize(SHARD_COUNT)
+        .allMatch(status -> status.getStopReason().contains("has replaced this cluster"));
+  }
+
+  private Target createExpiringTarget() {
     commitAndArchive(rep);
     Target target = createTarget();
     target.cluster.setArchive(
@@ -145,11 +185,21 @@ final class BaseBackupScriptTest extends ArchiveRestoreTestBase {
     target.simulation.getNode(1).kill();
     target.simulation.getNode(1).start();
     target.restore(Cut.Target.LATEST);
+    return target;
+  }
+
+  @Test
+  void deletesAnEarlierEpochOnceItHasExpired() {
+    Target target = createExpiringTarget();
 
     target.simulation.runFor(25_000);
     assertThat(target.store.getObjects().keySet()).containsAll(store.getObjects().keySet());
     target.simulation.runFor(30_000);
-    assertThat(target.store.getObjects().keySet()).noneMatch(name -> name.startsWith("epoch-1/"));
+    assertThat(target.store.getObjects().keySet())
+        .filteredOn(name -> name.startsWith("epoch-1/"))
+        .containsExactly(
+            ArchiveNames.getHeaderName(1),
+            ArchiveNames.getManifestName(1, getLastManifest().getNumber() + 1));
 
     Target second = new Target(target.store, simulation.getNowMillis() + 100_000);
     second.restore(Cut.Target.LATEST);

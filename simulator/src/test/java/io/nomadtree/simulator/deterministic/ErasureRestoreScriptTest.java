@@ -1,7 +1,9 @@
 package io.nomadtree.simulator.deterministic;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Placement;
 import io.nomadtree.protocol.EpochOrigin;
@@ -39,6 +41,32 @@ class ErasureRestoreScriptTest extends ErasureTestBase {
     assertThat(listCopies(target.store, PHONE)).isEmpty();
     assertThat(getFields(offline, customer)).containsOnlyKeys("balance", "tier");
     assertThat(rep.getDevice().getRefusals()).isEmpty();
+  }
+
+  @Test
+  void writesAnErasureAgainToAnEarlierCopyOfTheArchive() {
+    awaitBaseThrough(1);
+    long cut = commitAndArchive(office).getTimestamp();
+    Map<String, ByteString> copy = Map.copyOf(store.getObjects());
+    operator.awaitRewrite(operator.erase(customer, "phone"));
+    replaceObjects(store, copy);
+    commit(office);
+    assertThat(holdReply()).isTrue();
+    Target target = createTarget();
+
+    target.restore(Cut.Target.ofTimestamp(cut));
+
+    assertThat(target.reader.readTree(WHOLE_TREE).toString()).doesNotContain(PHONE);
+  }
+
+  @Test
+  void refusesAnArchiveThatHasLostAnErasure() {
+    operator.awaitRewrite(operator.erase(customer, "phone"));
+    commitAndArchive(office);
+    store.getObjects().keySet().removeIf(name -> name.startsWith("erasures/"));
+
+    assertThatThrownBy(() -> createTarget().restore(Cut.Target.LATEST))
+        .hasMessageContaining("has 0 of 1 erasures");
   }
 
   @Test

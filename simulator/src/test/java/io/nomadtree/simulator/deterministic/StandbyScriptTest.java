@@ -3,16 +3,26 @@ package io.nomadtree.simulator.deterministic;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.protocol.EpochOrigin;
 import io.nomadtree.protocol.Verdict;
+import io.nomadtree.server.archive.ArchiveFormat;
 import io.nomadtree.server.archive.ArchiveSettings;
+import io.nomadtree.server.backup.BackupClient;
+import io.nomadtree.server.proto.ArchiveManifest;
+import io.nomadtree.server.proto.ArchiveSeal;
+import io.nomadtree.server.proto.BackupRequest;
+import io.nomadtree.server.proto.StandbyStep;
+import io.nomadtree.server.restore.BackupLoader;
 import io.nomadtree.server.restore.Cut;
 import io.nomadtree.server.restore.Standby;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A cluster that follows the archive of another one, and its promotion. */
@@ -104,6 +114,134 @@ final class StandbyScriptTest extends ArchiveRestoreTestBase {
         .hasMessageContainingAll("is missing", "cannot continue");
 
     assertThat(target.store.getObjects()).hasSize(objectCount);
+  }
+
+  /** The other log has manifests with the standby's numbers, and later timestamps. */
+  @ParameterizedTest
+  @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+  void refusesAnotherLogForGood(boolean isEmptied, boolean hasLaterStep) {
+    commitAndArchive(reps.getFirst());
+    Map<String, ByteString> replacement = isEmptied ? Map.of() : Map.copyOf(store.getObjects());
+    commitAndArchive(reps.getFirst());
+    Target target = createTarget();
+    Standby standby = target.operator.openStandby();
+    if (hasLaterStep) {
+      commitAndArchive(reps.getFirst());
+      copyArchive(target);
+      standby.advance();
+    }
+    Map<String, ByteString> followed = Map.copyOf(target.store.getObjects());
+    replaceObjects(store, replacement);
+    for (int index = 0; index < 20; index++) {
+      commit(reps.getFirst());
+      assertThat(holdReply()).isTrue();
+    }
+    replaceObjects(target.store, store.getObjects());
+
+    assertThatThrownBy(target.operator::openStandby).hasMessageContaining("cannot continue");
+    assertThatThrownBy(target.operator::promoteStandby).hasMessageContaining("cannot continue");
+    assertThat(target.store.getObjects()).isEqualTo(store.getObjects());
+    replaceObjects(target.store, followed);
+    assertThatThrownBy(target.operator::promoteStandby).hasMessageContaining("cannot continue");
+  }
+
+  @Test
+  void continuesAfterItWasGivenAnEarlierCopyByMistake() {
+    commitAndArchive(reps.getFirst());
+    Map<String, ByteString> copy = Map.copyOf(store.getObjects());
+    commitAndArchive(reps.getFirst());
+    Target target = createTarget();
+    Standby standby = target.operator.openStandby();
+
+    replaceObjects(target.store, copy);
+    assertThatThrownBy(standby::advance).hasMessageContaining("is missing");
+    copyArchive(target);
+
+    assertEqualsSource(target, target.operator.promoteStandby());
+  }
+
+  @Test
+  void refusesAnArchiveThatIsSealedForAClusterWithAnotherOne() {
+    commitAndArchive(reps.getFirst());
+    Target target = createTarget();
+    target.operator.openStandby();
+    ArchiveManifest seal =
+        ArchiveManifest.newBuilder()
+            .setEpoch(1)
+            .setNumber(getLastManifest().getNumber() + 1)
+            .setSeal(ArchiveSeal.newBuilder().setSuccessorEpoch(2))
+            .build();
+    target.store.getObjects().put(ArchiveFormat.getName(seal), ArchiveFormat.encodeManifest(seal));
+
+    assertThatThrownBy(target.operator::promoteStandby).hasMessageContaining("another cluster");
+  }
+
+  @Test
+  void promotionDoesNotSealAnArchiveWithADamagedErasure() {
+    commitAndArchive(reps.getFirst());
+    Target target = createTarget();
+    target.operator.openStandby();
+    target.store.getObjects().put("erasures/0000000000000001", ByteString.copyFromUtf8("damaged"));
+    int objectCount = target.store.getObjects().size();
+
+    assertThatThrownBy(target.operator::promoteStandby).hasMessageContaining("--accept-loss");
+
+    assertThat(target.store.getObjects()).hasSize(objectCount);
+  }
+
+  @Test
+  void warnsOfAStepOfRelease040UntilThePromotion() {
+    Target target = createStandbyOfRelease040(() -> {});
+    commitAndArchive(reps.getFirst());
+    copyArchive(target);
+    target.operator.openStandby().advance();
+    target.operator.getWarnings().clear();
+
+    assertEqualsSource(target, target.operator.promoteStandby());
+
+    assertThat(target.operator.getWarnings()).isNotEmpty().allMatch(text -> text.contains("0.4.0"));
+  }
+
+  @Test
+  void refusesAStandbyThatRelease040HasContinuedInAnotherArchive() {
+    Target target =
+        createStandbyOfRelease040(
+            () -> {
+              store.getObjects().clear();
+              for (int index = 0; index < 20; index++) {
+                commit(reps.getFirst());
+                assertThat(holdReply()).isTrue();
+              }
+            });
+
+    assertThatThrownBy(target.operator::promoteStandby).hasMessageContaining("has a gap");
+  }
+
+  /** The step after the base has only numbers, and {@code change} precedes it. */
+  private Target createStandbyOfRelease040(Runnable change) {
+    commitAndArchive(reps.getFirst());
+    Target target = createTarget();
+    target.operator.openStandby();
+    change.run();
+    commitAndArchive(reps.getFirst());
+    replaceObjects(target.store, store.getObjects());
+    BackupLoader loader = target.operator.createLoader();
+    StandbyStep first = loader.findBegunRestore().orElseThrow().getState().getStandby();
+    StandbyStep.Builder step =
+        StandbyStep.newBuilder()
+            .setNumber(1)
+            .setFirstManifest(first.getLastManifest())
+            .setLastManifest(getLastManifest().getNumber())
+            .setBaseTimestamp(first.getBaseTimestamp())
+            .setHorizon(first.getHorizon());
+    loader
+        .getAwaiter()
+        .await(
+            loader
+                .getClient()
+                .callFirstShard(
+                    BackupClient.FIRST_KEY, BackupRequest.newBuilder().setBeginStandbyStep(step)));
+    return target;
   }
 
   /** It returns in the middle of the syncs, so that segments have entries above their manifest. */

@@ -12,6 +12,7 @@ import io.nomadtree.server.restore.ArchiveRestore;
 import io.nomadtree.server.restore.BackupLoader;
 import io.nomadtree.server.restore.Cut;
 import io.nomadtree.server.restore.RestorePlan;
+import io.nomadtree.server.restore.RestoreRequest;
 import io.nomadtree.server.shard.Epochs;
 import io.nomadtree.server.simulation.MemoryObjectStore;
 import io.nomadtree.server.simulation.Simulation;
@@ -78,7 +79,7 @@ final class TailOperator {
                     .setTimestamp(backup.timestamp()))
             .build());
     backup.pages().forEach(page -> loader.getAwaiter().await(loader.sendPage(page)));
-    return beginReplay(loader, backup.horizon(), backup.timestamp(), Set.of());
+    return beginReplay(loader, backup.horizon(), backup.timestamp(), List.of(), Set.of());
   }
 
   EpochOrigin restoreSalvage(Salvaged salvaged) {
@@ -88,22 +89,38 @@ final class TailOperator {
   }
 
   EpochOrigin restoreArchive(Cut.Target target, Set<TransactionId> excludedIds) {
+    return restoreArchive(
+        new RestoreRequest(target, /* replaysTail= */ true, /* acceptsLoss= */ false), excludedIds);
+  }
+
+  EpochOrigin restoreArchive(RestoreRequest request, Set<TransactionId> excludedIds) {
     BackupLoader loader = operator.createLoader();
-    ArchiveRestore restore = new ArchiveRestore(operator.getReader(), loader, /* isTest= */ false);
-    RestorePlan plan = restore.planRestore(target, simulation.getRandom());
+    ArchiveRestore restore = new ArchiveRestore(operator.getReader(), loader, request);
+    RestorePlan plan = restore.sealArchive(restore.planRestore(simulation.getRandom()));
     restore.loadCut(plan, ArchiveRestore.DEFAULT_PAGE_BYTES);
     TailReplayer replayer =
-        beginReplay(loader, plan.base().getHorizon(), plan.lostCeiling(), excludedIds);
-    restore.readTail(plan).forEachRemaining(replayer::replayChunk);
+        beginReplay(
+            loader,
+            plan.base().getHorizon(),
+            plan.lostCeiling(),
+            plan.tail().laterOrigins(),
+            excludedIds);
+    plan.tail().readChunks(operator.getReader(), replayer::replayChunk);
     return openCluster(replayer);
   }
 
   private TailReplayer beginReplay(
-      BackupLoader loader, long horizon, long lostCeiling, Set<TransactionId> excludedIds) {
+      BackupLoader loader,
+      long horizon,
+      long lostCeiling,
+      List<EpochOrigin> laterOrigins,
+      Set<TransactionId> excludedIds) {
+
     return TailReplayer.beginReplay(
         loader,
         horizon,
         lostCeiling,
+        laterOrigins,
         excludedIds,
         (outcome, _, verdict) -> outcomesById.put(verdict.getTransaction(), outcome));
   }

@@ -1,0 +1,190 @@
+package io.nomadtree.server.restore;
+
+import com.google.protobuf.ByteString;
+import io.nomadtree.core.Timestamps;
+import io.nomadtree.core.TransactionIds;
+import io.nomadtree.protocol.EpochOrigin;
+import io.nomadtree.protocol.TransactionId;
+import io.nomadtree.server.archive.ArchiveNames;
+import io.nomadtree.server.proto.ArchiveManifest;
+import io.nomadtree.server.proto.ManifestShard;
+import io.nomadtree.server.proto.StoredTransaction;
+import io.nomadtree.server.runtime.Failures;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/**
+ * Checks the segments above a cut, in its epoch and in all later ones. The tail follows the history
+ * that leads from the cut to the newest epoch. Any other archived transaction is a loss. For one
+ * use.
+ */
+final class TailPlanner {
+  /** The rounds of {@code epoch} for which {@code isGood} holds precede the problem. */
+  record Problem(String description, ArchivedEpoch epoch, Predicate<ArchiveManifest> isGood) {}
+
+  private final ArchiveReader reader;
+  private final List<ArchivedEpoch> epochs;
+  private final RestorePlan.EpochLog cutLog;
+  private final List<Problem> problems = new ArrayList<>();
+
+  /** {@code epochs} begins with that of {@code cutLog}, which is the log up to the cut. */
+  TailPlanner(ArchiveReader reader, List<ArchivedEpoch> epochs, RestorePlan.EpochLog cutLog) {
+    this.reader = reader;
+    this.epochs = epochs;
+    this.cutLog = cutLog;
+  }
+
+  /** Returns what the result of {@link #planTail} lacks. */
+  List<Problem> getProblems() {
+    return problems;
+  }
+
+  ArchivedTail planTail() {
+    List<EpochOrigin> origins = findLaterOrigins();
+    Map<Integer, Long> endsByEpoch = new HashMap<>();
+    endsByEpoch.put(
+        origins.isEmpty() ? epochs.getFirst().getEpoch() : origins.getLast().getEpoch(),
+        Long.MAX_VALUE);
+    for (EpochOrigin origin : origins) {
+      endsByEpoch.put(origin.getParentEpoch(), origin.getTimestamp());
+      checkParentIsArchived(origin);
+    }
+
+    List<RestorePlan.EpochLog> logs = new ArrayList<>();
+    Set<TransactionId> omittedIds = new LinkedHashSet<>();
+    for (ArchivedEpoch epoch : epochs) {
+      ArchiveManifest last = epoch.getLastManifest();
+      List<LogScanner.Block> blocks = scanEpoch(epoch);
+      long end = endsByEpoch.getOrDefault(epoch.getEpoch(), 0L);
+      if (end != 0) {
+        logs.add(new RestorePlan.EpochLog(last, end, blocks));
+      }
+      readIds(blocks, end, last.getTimestamp(), omittedIds::add);
+    }
+    checkOmitted(omittedIds, logs);
+    return new ArchivedTail(cutLog.cut(), logs, origins, findSecret(logs));
+  }
+
+  /** Returns the restores that lead from the cut to the newest epoch that has it. */
+  private List<EpochOrigin> findLaterOrigins() {
+    int cutEpoch = epochs.getFirst().getEpoch();
+    return epochs.reversed().stream()
+        .map(
+            epoch ->
+                epoch.getOrigins().stream()
+                    .dropWhile(origin -> origin.getParentEpoch() != cutEpoch)
+                    .toList())
+        .filter(origins -> !origins.isEmpty() && origins.getFirst().getTimestamp() >= cutLog.cut())
+        .findFirst()
+        .orElse(List.of());
+  }
+
+  private void checkParentIsArchived(EpochOrigin origin) {
+    if (epochs.stream()
+        .noneMatch(
+            epoch ->
+                epoch.getEpoch() == origin.getParentEpoch()
+                    && epoch.getLastManifest().getTimestamp() >= origin.getTimestamp())) {
+      addProblem(
+          "the archive lacks the manifests of epoch %d up to timestamp %s"
+              .formatted(origin.getParentEpoch(), Timestamps.format(origin.getTimestamp())));
+    }
+  }
+
+  private List<LogScanner.Block> scanEpoch(ArchivedEpoch epoch) {
+    boolean hasCut = epoch.getEpoch() == cutLog.end().getEpoch();
+    ArchiveManifest start = hasCut ? cutLog.end() : ArchiveManifest.getDefaultInstance();
+    ArchiveManifest last = epoch.getLastManifest();
+    long startTimestamp = hasCut ? cutLog.cut() : epoch.getFirstTimestamp();
+    if (last.getCompleteAfter() > Math.max(startTimestamp, start.getCompleteAfter())) {
+      problems.add(
+          new Problem(
+              "the log of epoch %d has a gap that ends at timestamp %s, and only a base backup has those commits"
+                  .formatted(epoch.getEpoch(), Timestamps.format(last.getCompleteAfter())),
+              epoch,
+              manifest -> manifest.getCompleteAfter() <= startTimestamp));
+    }
+    epoch
+        .getDamageAtEnd()
+        .ifPresent(
+            damage -> problems.add(new Problem(Failures.describe(damage), epoch, _ -> true)));
+
+    List<LogScanner.Block> blocks = new ArrayList<>(hasCut ? cutLog.blocks() : List.of());
+    for (ManifestShard shard : last.getShardsList()) {
+      // The segments before a gap still count.
+      long position =
+          LogScanner.findNextPosition(start, shard.getShardId()).orElse(shard.getFirstPosition());
+      for (LogScanner.Damage damage :
+          new LogScanner(reader, epoch.getEpoch(), shard.getShardId(), blocks)
+              .scanPastDamage(position, shard.getNextPosition())) {
+        problems.add(new Problem(Failures.describe(damage.error()), epoch, damage::follows));
+      }
+    }
+    scanAfterLastRound(last, blocks);
+    return blocks;
+  }
+
+  /** No reply has called these entries archived, so a damage among them is no loss. */
+  private void scanAfterLastRound(ArchiveManifest last, List<LogScanner.Block> blocks) {
+    for (String directory :
+        reader.listNumbered(ArchiveNames.getSegmentDirectory(last.getEpoch()))) {
+      int shardId = (int) ArchiveNames.parseNumber(directory);
+      new LogScanner(reader, last.getEpoch(), shardId, blocks)
+          .scanSegments(
+              LogScanner.findNextPosition(last, shardId).orElse(LogScanner.FIRST_EXISTING),
+              LogScanner.UNLIMITED)
+          .ifPresent(
+              damage ->
+                  reader.warn(
+                      "The tail of shard %d ends early, after the last round: %s."
+                          .formatted(shardId, damage.error().getMessage())));
+    }
+  }
+
+  /** An earlier restore can have replayed what it left out, or devices have resent that. */
+  private void checkOmitted(Set<TransactionId> omittedIds, List<RestorePlan.EpochLog> logs) {
+    if (!omittedIds.isEmpty()) {
+      logs.forEach(log -> readIds(log.blocks(), 0, log.cut(), omittedIds::remove));
+    }
+    if (!omittedIds.isEmpty()) {
+      addProblem(
+          "%d archived transactions, such as %s, are on another branch of the history, which an earlier restore with --at has made"
+              .formatted(omittedIds.size(), TransactionIds.format(omittedIds.iterator().next())));
+    }
+  }
+
+  private void readIds(
+      List<LogScanner.Block> blocks, long after, long through, Consumer<TransactionId> consumer) {
+    if (after < through) {
+      ArchivedTail.readChunks(
+          reader,
+          blocks,
+          after,
+          through,
+          chunk ->
+              chunk.getTransactionsList().stream()
+                  .map(StoredTransaction::getVerdict)
+                  .filter(verdict -> verdict.getTimestamp() > after)
+                  .forEach(verdict -> consumer.accept(verdict.getTransaction())));
+    }
+  }
+
+  private static ByteString findSecret(List<RestorePlan.EpochLog> logs) {
+    return logs.reversed().stream()
+        .flatMap(log -> log.blocks().stream())
+        .map(LogScanner.Block::idempotencySecret)
+        .filter(secret -> !secret.isEmpty())
+        .findFirst()
+        .orElse(ByteString.EMPTY);
+  }
+
+  private void addProblem(String description) {
+    problems.add(new Problem(description, epochs.getLast(), _ -> true));
+  }
+}
