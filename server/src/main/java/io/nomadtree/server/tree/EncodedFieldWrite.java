@@ -81,13 +81,17 @@ public final class EncodedFieldWrite {
 
   /**
    * Returns the serialized {@link StoredFieldVersion}. A relative write builds on {@code previous}
-   * if that is in the node's current validity interval, or else on what the coordinator read.
+   * if that is in the node's current validity interval, or else on what the coordinator read. So it
+   * does if {@code previous} has no value, which pruning can have taken from a pointer. That was an
+   * overwrite, whose lock made the coordinator read it.
    */
   ByteString encodeVersion(@Nullable EncodedVersion previous) {
     ByteString value = result != null ? result : operand;
     if (needsPreviousValue()) {
       ByteString base =
-          previous != null && previous.compareTo(creationTimestamp, creationIndex) >= 0
+          previous != null
+                  && !previous.getValue().isEmpty()
+                  && previous.compareTo(creationTimestamp, creationIndex) >= 0
               ? previous.getValue()
               : previousValue;
       value = VersionMerger.applyOperand(kind, base, operand);

@@ -14,9 +14,15 @@ import io.nomadtree.server.proto.PartitionWrite;
 import io.nomadtree.server.proto.ShardWrites;
 import io.nomadtree.server.simulation.MemoryStore;
 import io.nomadtree.server.storage.KeySpace;
+import io.nomadtree.server.storage.KeyValueStore;
 import io.nomadtree.server.storage.WriteBatch;
 import java.lang.management.ManagementFactory;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Deque;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
@@ -138,6 +144,46 @@ class TreeStoreTest {
           .map(NetChanges.FieldChange::cell)
           .containsExactly(BALANCE);
     }
+  }
+
+  /** The segment points to the record of the long text, which pruning deletes during the read. */
+  @Test
+  void appliesAMaximumToALongTextThatIsPrunedDuringTheRead() {
+    Deque<Runnable> interleavedSteps = new ArrayDeque<>();
+    byte[] recordKey = ChangeLog.createKey(0, 10, 0);
+    InvocationHandler handler =
+        (_, method, arguments) -> {
+          if (!interleavedSteps.isEmpty()
+              && method.getName().equals("get")
+              && Arrays.equals((byte[]) arguments[0], recordKey)) {
+            interleavedSteps.remove().run();
+          }
+          return method.invoke(store, arguments);
+        };
+    TreeFixture racing =
+        new TreeFixture(
+            (KeyValueStore)
+                Proxy.newProxyInstance(
+                    getClass().getClassLoader(), new Class<?>[] {KeyValueStore.class}, handler),
+            1 << 20);
+    Value text = Values.ofText("x".repeat(20_000));
+    PartitionWrite.Builder edit = TreeFixture.createRecord(0, 10);
+    TreeFixture.addField(edit, BALANCE, OperationKind.SET, 0).setOperand(text);
+    racing.apply(edit);
+    racing.prune(10);
+    PartitionWrite.Builder maximum = TreeFixture.createRecord(0, 20);
+    TreeFixture.addField(maximum, BALANCE, OperationKind.MAX, 0)
+        .setOperand(Values.ofText("a"))
+        .setPreviousValue(text);
+    racing.apply(maximum);
+    ShardWrites.Builder pruning = racing.computeCompaction(Long.MAX_VALUE / 2, 20, 20);
+    racing.restart();
+    interleavedSteps.add(() -> racing.apply(pruning));
+
+    try (TreeReader reader = racing.openReader()) {
+      assertThat(reader.readValue(BALANCE, 20).equals(text)).isTrue();
+    }
+    assertThat(store.get(recordKey)).isNull();
   }
 
   @Test
