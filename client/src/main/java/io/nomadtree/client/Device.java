@@ -346,6 +346,6 @@ public final class Device implements AutoCloseable {
   private SyncSession createSyncSession(Failover failover, SyncSession.Mode mode) {
     SyncState state = new SyncState(local);
     homeRouter.selectNode(state.getState().getHomeAddress(), failover);
-    return new SyncSession(state, failover, mode);
+    return new SyncSession(state, failover, mode, () -> attachments.tryDeleteErased(failover));
   }
 }

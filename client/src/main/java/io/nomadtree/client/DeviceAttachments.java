@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
+import org.jspecify.annotations.Nullable;
 
 /** Uploads and reads the attachments of a {@link Device}. Thread-safe. */
 final class DeviceAttachments {
@@ -48,12 +49,13 @@ final class DeviceAttachments {
   AttachmentResult uploadAll(Duration timeout) {
     Failover failover = server.createFailover(timeout);
     int storedCount = 0;
+    StoreException loadFailure = null;
     try {
       if (uploadLock.tryLock(failover.getRemainingMillis(), TimeUnit.MILLISECONDS)) {
         try {
-          for (HeldAttachment held : listUploadable()) {
-            storedCount += failover.getRemainingMillis() > 0 && upload(held, failover) ? 1 : 0;
-          }
+          local.refreshSubject();
+          loadFailure = HeldAttachment.retryLoad(local);
+          storedCount = uploadEach(listUploadable(), failover);
         } finally {
           uploadLock.unlock();
         }
@@ -61,7 +63,54 @@ final class DeviceAttachments {
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
+    if (loadFailure != null) {
+      throw loadFailure;
+    }
     return new AttachmentResult(storedCount, listPending().size(), failover.getLastFailure());
+  }
+
+  /** Returns the number stored. It throws the first failure only after it has tried them all. */
+  private int uploadEach(List<HeldAttachment> uploads, Failover failover)
+      throws InterruptedException {
+    int storedCount = 0;
+    RuntimeException firstFailure = null;
+    for (HeldAttachment held : uploads) {
+      try {
+        storedCount += failover.getRemainingMillis() > 0 && upload(held, failover) ? 1 : 0;
+      } catch (NomadtreeException | StoreException e) {
+        firstFailure = firstFailure != null ? firstFailure : e;
+      }
+    }
+    if (firstFailure != null) {
+      throw firstFailure;
+    }
+    return storedCount;
+  }
+
+  /**
+   * Deletes the attachments whose erasure only the server knows of. Returns false unless it has
+   * answered for each.
+   */
+  boolean tryDeleteErased(Failover failover) {
+    for (HeldAttachment held : HeldAttachment.listAll(local)) {
+      try {
+        UploadAttachmentResponse response =
+            held.needsErasureCheck()
+                ? queryStatus(held, failover)
+                : UploadAttachmentResponse.getDefaultInstance();
+        if (response == null) {
+          return false;
+        }
+        storeStatus(held, response);
+      } catch (NomadtreeException e) {
+        // A cluster without an archive answers no upload.
+        return e.getCode() == ErrorCode.UNSUPPORTED_VERSION;
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
+        return false;
+      }
+    }
+    return true;
   }
 
   void readContent(Attachment attachment, OutputStream output) throws IOException {
@@ -84,7 +133,6 @@ final class DeviceAttachments {
 
   /** The smallest is first, so that a signature does not wait for a video. */
   private List<HeldAttachment> listUploadable() {
-    local.refreshSubject();
     List<HeldAttachment> uploadable = HeldAttachment.listAll(local);
     uploadable.removeIf(held -> held.isStored() || !held.hasVerdict());
     uploadable.sort(Comparator.comparingInt(held -> held.getAttachment().size()));
@@ -94,7 +142,9 @@ final class DeviceAttachments {
   /** Returns whether the server has stored it. */
   private boolean upload(HeldAttachment held, Failover failover) throws InterruptedException {
     if (held.isDamaged() && !held.verifyContent()) {
-      return false;
+      // The server can have the content already, or no use for it.
+      UploadAttachmentResponse status = queryStatus(held, failover);
+      return status != null && storeStatus(held, status);
     }
     UploadAttachmentResponse response;
     try {
@@ -119,6 +169,16 @@ final class DeviceAttachments {
       }
       throw e;
     }
+    return storeStatus(held, response);
+  }
+
+  private @Nullable UploadAttachmentResponse queryStatus(HeldAttachment held, Failover failover)
+      throws InterruptedException {
+    return server.transfer.queryStatus(held.getAttachment(), held.getTransaction(), failover);
+  }
+
+  /** Returns whether the server has stored it. */
+  private static boolean storeStatus(HeldAttachment held, UploadAttachmentResponse response) {
     switch (response.getStatus()) {
       case STORED -> held.markStored(response.getTimestamp());
       case UNUSED -> held.delete();

@@ -170,17 +170,25 @@ public final class LiveSync implements AutoCloseable {
         requiredWatermark = 0;
       }
       if (device.getWatermark() < timestamp) {
-        if (device.sync(RETRY_PERIOD).isComplete()) {
+        if (syncAndRequestUpload()) {
           synchronized (lock) {
             hasReportedFailure = false;
           }
-          requestUpload();
         } else if (Thread.interrupted()) {
           throw new InterruptedException("the sync was interrupted");
         } else {
           requireWatermark(timestamp);
         }
       }
+    }
+  }
+
+  /** Returns whether the sync is complete. One whose download fails has stored its verdicts. */
+  private boolean syncAndRequestUpload() {
+    try {
+      return device.sync(RETRY_PERIOD).isComplete();
+    } finally {
+      requestUpload();
     }
   }
 

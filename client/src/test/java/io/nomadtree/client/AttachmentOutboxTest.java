@@ -10,7 +10,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
+import io.nomadtree.client.store.StoreException;
 import io.nomadtree.core.Attachment;
+import io.nomadtree.core.NodeId;
 import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.protocol.DownloadAttachmentResponse;
 import io.nomadtree.protocol.ErrorCode;
@@ -26,12 +28,16 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What a device does with the content of an attachment, from its save to its release. */
 class AttachmentOutboxTest extends DeviceTestBase {
@@ -92,12 +98,108 @@ class AttachmentOutboxTest extends DeviceTestBase {
     attachPhoto();
     closeDevice();
     Files.write(directory.resolve("device.sqlite"), database);
-    assertThat(listFiles()).hasSize(2);
+    // The record is written after the entry.
+    Files.delete(findFile(".record"));
+    assertThat(listFiles()).hasSize(1);
 
     openDevice();
 
     assertThat(device.getPendingTransactions()).isEmpty();
     assertThat(listFiles()).isEmpty();
+  }
+
+  @Test
+  void uploadsCommittedContentAfterTheDatabaseIsLost() throws IOException {
+    commit(addToTotal(1));
+    commit(attachPhoto());
+    closeDevice();
+    Files.write(directory.resolve("device.sqlite"), new byte[0]);
+    assertThatThrownBy(this::openDevice).isInstanceOf(StoreException.class);
+    openDevice();
+    // It takes the sequence number of the photo's transaction.
+    device.transact(tx -> tx.insert(NodeId.ROOT, "later", Map.of()));
+    restartDevice();
+
+    assertThat(device.uploadAttachments(TIMEOUT).storedCount()).isOne();
+    assertThat(received.toByteArray()).isEqualTo(photo);
+  }
+
+  /** Reading a directory fails, like reading a bad sector. */
+  @Test
+  void keepsAndReportsFilesThatAnOpenCannotRead(@TempDir Path otherDirectory) throws IOException {
+    commit(attachPhoto());
+    List<Path> files = listFiles();
+    for (Path file : files) {
+      Files.move(file, otherDirectory.resolve(file.getFileName()));
+      Files.createDirectory(file);
+    }
+
+    restartDevice();
+
+    assertThat(listFiles()).hasSameElementsAs(files);
+    assertThat(device.getPendingAttachments())
+        .singleElement()
+        .matches(PendingAttachment::isDamaged);
+    for (Path file : files) {
+      Files.delete(file);
+      Files.move(otherDirectory.resolve(file.getFileName()), file);
+    }
+    assertThat(device.uploadAttachments(TIMEOUT).storedCount()).isOne();
+    assertThat(received.toByteArray()).isEqualTo(photo);
+  }
+
+  @Test
+  void derivesTheRecordThatACrashHasOmitted() throws IOException {
+    commit(attachPhoto());
+    Files.delete(findFile(".record"));
+    restartDevice();
+
+    assertThat(device.uploadAttachments(TIMEOUT).storedCount()).isOne();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"STORED, 2", "UNUSED, 0"})
+  void deletesTheContentOfResolvedWorkOnlyIfAnErasureCoversIt(Status status, int fileCount)
+      throws IOException {
+    TransactionId id = attachPhoto();
+    syncWith(createVerdicts(createRefusal(id, 200)), createEnd(200));
+    device.uploadAttachments(TIMEOUT);
+    syncWith(createVerdicts(createCommit(device.dismiss(id).id(), 300)), createEnd(300));
+    server.responder =
+        request ->
+            UploadAttachmentResponse.newBuilder().setStatus(status).setTimestamp(STORED_AT).build();
+    SyncFrame.Builder end = createEnd(400).toBuilder();
+    end.getEndBuilder().getErasuresBuilder().setRevision(350);
+    server.addReply(end.build());
+    server.addReply(createEnd(400));
+
+    syncWith(createEnd(400));
+
+    assertThat(server.getLastRequest().getErasures().getRevision()).isEqualTo(350);
+    assertThat(listFiles()).hasSize(fileCount);
+  }
+
+  @Test
+  void uploadsTheOtherAttachmentsAfterOneIsRejected() {
+    commit(
+        device
+            .transact(
+                tx -> {
+                  tx.attach(ACME, "signature", new byte[] {1});
+                  tx.attach(ACME, "photo", photo);
+                })
+            .id());
+    server.responder =
+        request -> {
+          if (((UploadAttachmentRequest) request).getAttachment().endsWith("signature")) {
+            throw new NomadtreeException(ErrorCode.MALFORMED, "a part is damaged");
+          }
+          return receivePart(request);
+        };
+
+    assertThatThrownBy(() -> device.uploadAttachments(TIMEOUT)).hasMessage("a part is damaged");
+
+    assertThat(received.toByteArray()).isEqualTo(photo);
   }
 
   @Test

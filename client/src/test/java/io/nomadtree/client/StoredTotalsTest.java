@@ -20,8 +20,12 @@ import io.nomadtree.protocol.TransactionId;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +33,8 @@ import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A total over 3 accounts of 100 orders of 40 lines, which is large enough to be stored. */
 final class StoredTotalsTest extends DeviceTestBase {
@@ -69,6 +75,29 @@ final class StoredTotalsTest extends DeviceTestBase {
 
     assertThat(readTotals()).containsExactly(11_879, 40);
     assertThat(readCount).isLessThan(MAX_READ_COUNT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "UPDATE query_changes SET id = zeroblob(20), parent = zeroblob(20), former_parent = NULL",
+        "DELETE FROM query_changes; INSERT INTO query_changes VALUES (9, x'', x'', NULL, x'')"
+      })
+  void ignoresASnapshotWhoseLogOfChangesIsDamaged(String damage) throws Exception {
+    readTotals();
+    restartDevice();
+    syncWith(createChunk(createOrder(0, 0, "open")), createEnd(BASE + 2));
+    device.close();
+    try (DirectoryStream<Path> files = Files.newDirectoryStream(directory, "replica*.sqlite");
+        Connection connection =
+            DriverManager.getConnection("jdbc:sqlite:" + files.iterator().next());
+        Statement statement = connection.createStatement()) {
+      statement.executeUpdate(damage);
+    }
+
+    openDevice();
+
+    assertThat(readTotals()).containsExactly(12_000);
   }
 
   @Test

@@ -1,6 +1,7 @@
 package io.nomadtree.client.state;
 
 import io.nomadtree.client.store.LocalAttachment;
+import io.nomadtree.client.store.StoreException;
 import io.nomadtree.core.Attachment;
 import io.nomadtree.protocol.TransactionId;
 import java.util.ArrayList;
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class HeldAttachment {
   private final LocalState local;
+  private final Outbox outbox;
   private final OutboxAttachments attachments;
   private final String key;
   private final LocalAttachment record;
@@ -27,12 +29,13 @@ public final class HeldAttachment {
       SubjectStores.SubjectStore store,
       Map.Entry<String, LocalAttachment> entry) {
     this.local = local;
-    attachments = store.outbox().attachments;
+    outbox = store.outbox();
+    attachments = outbox.attachments;
     key = entry.getKey();
     record = entry.getValue();
-    epoch = store.store().readState().getEpoch();
+    epoch = attachments.getEpoch();
     isStored = attachments.isStored(record);
-    hasVerdict = record.getSequence() <= store.outbox().getLastDecidedSequence();
+    hasVerdict = !outbox.isPending(record);
   }
 
   /** Returns the attachments of the current token's subject, in queue order. */
@@ -46,6 +49,12 @@ public final class HeldAttachment {
           }
           return held;
         });
+  }
+
+  /** Loads the attachments that the open could not read, and returns the failure if that lasts. */
+  public static @Nullable StoreException retryLoad(LocalState local) {
+    Outbox outbox = local.getCurrentStore().outbox();
+    return local.<@Nullable StoreException>runLocked(outbox.attachments::retryLoad);
   }
 
   public Attachment getAttachment() {
@@ -68,6 +77,11 @@ public final class HeldAttachment {
     return hasVerdict;
   }
 
+  /** Returns whether only the server can tell whether an erasure covers the value. */
+  public boolean needsErasureCheck() {
+    return local.runLocked(() -> !outbox.hasDecidingEntry(record));
+  }
+
   /** Returns null if the attachment has been deleted. */
   public byte @Nullable [] readContent(int offset, int byteCount) {
     return local.<byte @Nullable []>runLocked(
@@ -78,7 +92,7 @@ public final class HeldAttachment {
   public boolean verifyContent() {
     return local.runLocked(
         () -> {
-          boolean isIntact = exists() && attachments.isIntact(key, getAttachment());
+          boolean isIntact = exists() && isReadableAndIntact();
           if (isIntact == record.getIsDamaged()) {
             updateRecord(changed -> changed.setIsDamaged(!isIntact));
           }
@@ -95,6 +109,15 @@ public final class HeldAttachment {
 
   public void delete() {
     local.runExclusive(() -> attachments.delete(key));
+  }
+
+  private boolean isReadableAndIntact() {
+    try {
+      return attachments.hasContent(key, getAttachment());
+    } catch (StoreException e) {
+      // Each upload reads damaged content again.
+      return false;
+    }
   }
 
   private boolean exists() {

@@ -2,6 +2,7 @@ package io.nomadtree.client.state;
 
 import io.nomadtree.client.store.DeviceState;
 import io.nomadtree.client.store.DeviceStore;
+import io.nomadtree.client.store.LocalAttachment;
 import io.nomadtree.client.store.OutboxEntry;
 import io.nomadtree.client.store.ResolvedWork;
 import io.nomadtree.core.Claims;
@@ -69,7 +70,7 @@ final class Outbox {
     for (long sequence : state.getUnresolvedSequencesList()) {
       unresolved.put(sequence, store.readEntries(sequence, 1).get(0));
     }
-    attachments = new OutboxAttachments(store, lastSequence);
+    attachments = new OutboxAttachments(store);
   }
 
   static Verdict getVerdict(OutboxEntry decidedEntry) {
@@ -201,6 +202,17 @@ final class Outbox {
 
   void deleteErasedAttachments() {
     attachments.deleteErased(unresolved.keySet());
+  }
+
+  /** See {@link OutboxAttachments#findDecidingEntry}. */
+  boolean hasDecidingEntry(LocalAttachment record) {
+    return attachments.findDecidingEntry(record, unresolved.keySet()) != null;
+  }
+
+  /** Returns whether the transaction of {@code record} is queued, and has no verdict. */
+  boolean isPending(LocalAttachment record) {
+    OutboxEntry entry = pending.get(record.getSequence());
+    return entry != null && entry.transaction().getId().equals(record.getTransaction());
   }
 
   /** Replaces the entries that have the IDs of {@code records}. */
@@ -421,8 +433,10 @@ final class Outbox {
     DeviceState state = store.readState();
 
     uncovered.headMap(state.getCoveredSequence(), true).clear();
+    // The entry of an attachment that cannot be loaded must stay too.
+    boolean hasAllAttachments = attachments.retryLoad() == null;
     Set<Long> attachingSequences = attachments.releaseStored(backupHorizon, unresolved.keySet());
-    if (backupHorizon < oldestTimestamp) {
+    if (backupHorizon < oldestTimestamp || !hasAllAttachments) {
       return;
     }
     List<Long> expiredSequences = new ArrayList<>();

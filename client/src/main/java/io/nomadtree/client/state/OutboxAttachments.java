@@ -1,6 +1,9 @@
 package io.nomadtree.client.state;
 
+import static io.nomadtree.client.state.OutboxRecovery.isEmptyPlaceholder;
+
 import io.nomadtree.client.store.AttachmentStorage;
+import io.nomadtree.client.store.DeviceState;
 import io.nomadtree.client.store.DeviceStore;
 import io.nomadtree.client.store.LocalAttachment;
 import io.nomadtree.client.store.OutboxEntry;
@@ -9,7 +12,6 @@ import io.nomadtree.core.Attachment;
 import io.nomadtree.core.Hashes;
 import io.nomadtree.core.Hex;
 import io.nomadtree.core.NodeId;
-import io.nomadtree.protocol.Omission;
 import io.nomadtree.protocol.Operation;
 import io.nomadtree.protocol.VerdictStatus;
 import java.io.InputStream;
@@ -25,9 +27,10 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The attachments of an {@link Outbox}. One is saved before its entry, so a crash leaves at most
- * content without an entry, which the next open deletes. An entry is retained as long as its
- * attachments, so that an erasure reaches them. Not thread-safe.
+ * The attachments of an {@link Outbox}. The content is written before its entry, and the record
+ * after it. So a record proves that a transaction was saved, even if the outbox has lost it since,
+ * and an open deletes only content without one. An entry is retained as long as its attachments, so
+ * that an erasure reaches them. Not thread-safe.
  */
 final class OutboxAttachments {
   private static final int HASHED_PART_BYTES = 1 << 20;
@@ -38,17 +41,80 @@ final class OutboxAttachments {
   /** A key begins with its entry's sequence number, so this is the order of the queue. */
   private final Map<String, LocalAttachment> recordsByKey = new TreeMap<>();
 
-  OutboxAttachments(DeviceStore store, long lastSequence) {
+  /** The failure that has left {@link #recordsByKey} incomplete. */
+  private @Nullable StoreException loadFailure;
+
+  OutboxAttachments(DeviceStore store) {
     this.store = store;
+    loadRecords(/* deletesUnsaved= */ true);
+  }
+
+  /** Repeats a load that has failed, and returns the failure if that lasts. */
+  @Nullable StoreException retryLoad() {
+    if (loadFailure != null) {
+      // Only an open finds the entry of a save with an unknown outcome.
+      loadRecords(/* deletesUnsaved= */ false);
+    }
+    return loadFailure;
+  }
+
+  private void loadRecords(boolean deletesUnsaved) {
+    loadFailure = null;
     AttachmentStorage storage = store.findAttachmentStorage();
-    for (String key : storage == null ? List.<String>of() : storage.listKeys()) {
-      LocalAttachment record = getStorage().readRecord(key);
-      record = record != null ? record : recoverRecord(key);
-      if (record != null && record.getSequence() <= lastSequence && !hasOtherEntry(record)) {
-        recordsByKey.put(key, record);
-      } else {
-        tryDelete(key);
+    List<String> keys = List.of();
+    try {
+      keys = storage == null ? keys : storage.listKeys();
+    } catch (StoreException e) {
+      loadFailure = e;
+    }
+    for (String key : keys) {
+      try {
+        if (!recordsByKey.containsKey(key)) {
+          loadRecord(key, deletesUnsaved);
+        }
+      } catch (StoreException e) {
+        loadFailure = tryAddDamaged(key, keys) ? loadFailure : e;
       }
+    }
+  }
+
+  /** Lists an unreadable attachment as damaged, if its entry leaves no doubt about its value. */
+  private boolean tryAddDamaged(String key, List<String> keys) {
+    OutboxEntry entry = findEntry(parseSequence(key));
+    List<LocalAttachment> records = entry == null ? List.of() : createRecords(entry);
+    boolean isUnambiguous =
+        records.size() == 1
+            && keys.stream().filter(each -> parseSequence(each) == parseSequence(key)).count() == 1;
+    if (isUnambiguous) {
+      recordsByKey.put(key, records.get(0).toBuilder().setIsDamaged(true).build());
+    }
+    return isUnambiguous;
+  }
+
+  /** Derives a missing or unreadable record from the entry that has attached the same content. */
+  private void loadRecord(String key, boolean deletesUnsaved) {
+    StoreException readFailure = null;
+    try {
+      LocalAttachment record = getStorage().readRecord(key);
+      if (record != null) {
+        recordsByKey.put(key, record);
+        return;
+      }
+    } catch (StoreException e) {
+      readFailure = e;
+    }
+    OutboxEntry entry = findEntry(parseSequence(key));
+    for (LocalAttachment record :
+        entry == null ? List.<LocalAttachment>of() : createRecords(entry)) {
+      if (hasContent(key, Attachment.parse(record.getAttachment()))) {
+        addRecord(key, record);
+        return;
+      }
+    }
+    if (readFailure != null) {
+      throw readFailure;
+    } else if (deletesUnsaved && (entry == null || !isEmptyPlaceholder(entry))) {
+      tryDelete(key);
     }
   }
 
@@ -60,7 +126,7 @@ final class OutboxAttachments {
     return Collections.unmodifiableMap(recordsByKey);
   }
 
-  /** The content counts only once it has a record. The caller deletes it after a failure. */
+  /** The caller deletes the content unless its entry is saved. */
   Attachment writeContent(String key, NodeId node, String field, InputStream content) {
     HashingStream stream = new HashingStream(content);
     getStorage().writeContent(key, stream);
@@ -76,9 +142,13 @@ final class OutboxAttachments {
     recordsByKey.put(key, record);
   }
 
-  /** Leaves the files to the next open, which finds out whether their entry was saved. */
-  void forget(String key) {
-    recordsByKey.remove(key);
+  /** Call it once the entry is saved. If the write fails, the next open derives the record. */
+  void addRecord(String key, LocalAttachment record) {
+    try {
+      writeRecord(key, record);
+    } catch (StoreException e) {
+      recordsByKey.put(key, record);
+    }
   }
 
   void delete(String key) {
@@ -91,13 +161,19 @@ final class OutboxAttachments {
     try {
       delete(key);
     } catch (StoreException e) {
-      forget(key);
+      // The next open tries again.
     }
   }
 
   /** After a restore, the server has to confirm the content again. */
   boolean isStored(LocalAttachment record) {
-    return record.getStoredAt() != 0 && record.getStoredEpoch() == store.readState().getEpoch();
+    return record.getStoredAt() != 0 && record.getStoredEpoch() == getEpoch();
+  }
+
+  /** Returns the newest epoch that the store knows. An upload learns it before any download. */
+  int getEpoch() {
+    DeviceState state = store.readState();
+    return state.getServerEpoch() != 0 ? state.getServerEpoch() : state.getEpoch();
   }
 
   /**
@@ -121,68 +197,70 @@ final class OutboxAttachments {
 
   /** Deletes the content whose value an erasure has removed from its entry. */
   void deleteErased(Set<Long> unresolvedSequences) {
+    StoreException failure = retryLoad();
+    if (failure != null) {
+      throw failure;
+    }
     for (String key : new ArrayList<>(recordsByKey.keySet())) {
       LocalAttachment record = Objects.requireNonNull(recordsByKey.get(key));
-      OutboxEntry entry = findEntry(record.getSequence());
-      if (entry == null) {
-        continue;
-      }
-      boolean isRemoved =
-          entry.transaction().getMetadata().getIsRedacted()
-              && !Attachment.parse(record.getAttachment()).isWrittenBy(entry.transaction());
-      // Only the server knows where a retry has put the value. It answers the next upload.
-      boolean isResolved =
-          entry.verdict() != null
-              && entry.verdict().getStatus() != VerdictStatus.COMMITTED
-              && !unresolvedSequences.contains(record.getSequence());
-      if (isResolved ? isStored(record) || record.getIsDamaged() : isRemoved) {
+      OutboxEntry entry = findDecidingEntry(record, unresolvedSequences);
+      if (entry != null
+          && entry.transaction().getMetadata().getIsRedacted()
+          && !Attachment.parse(record.getAttachment()).isWrittenBy(entry.transaction())) {
         delete(key);
       }
     }
   }
 
-  /** Returns whether the content of {@code key} is readable, and is that of {@code attachment}. */
-  boolean isIntact(String key, Attachment attachment) {
+  /**
+   * Returns the entry that shows whether the value of {@code record} is erased. Returns null if
+   * only the server knows that: the entry is lost, or a retry can have put the value elsewhere.
+   */
+  @Nullable OutboxEntry findDecidingEntry(LocalAttachment record, Set<Long> unresolvedSequences) {
+    OutboxEntry entry = findEntry(record.getSequence());
+    if (entry == null
+        || !entry.transaction().getId().equals(record.getTransaction())
+        || isEmptyPlaceholder(entry)) {
+      return null;
+    }
+    boolean isResolved =
+        entry.verdict() != null
+            && entry.verdict().getStatus() != VerdictStatus.COMMITTED
+            && !unresolvedSequences.contains(record.getSequence());
+    return isResolved ? null : entry;
+  }
+
+  /** Returns whether the content of {@code key} is that of {@code attachment}. */
+  boolean hasContent(String key, Attachment attachment) {
     MessageDigest digest = Hashes.createSha256();
-    try {
-      for (int offset = 0; offset < attachment.size(); offset += HASHED_PART_BYTES) {
-        digest.update(
-            readContent(key, offset, Math.min(HASHED_PART_BYTES, attachment.size() - offset)));
-      }
-    } catch (StoreException e) {
-      return false;
+    for (int offset = 0; offset < attachment.size(); offset += HASHED_PART_BYTES) {
+      digest.update(
+          readContent(key, offset, Math.min(HASHED_PART_BYTES, attachment.size() - offset)));
     }
     return Attachment.formatDigest(digest).equals(attachment.sha256());
   }
 
-  /** Derives a lost record from the entry that has attached the same content. */
-  private @Nullable LocalAttachment recoverRecord(String key) {
-    OutboxEntry entry =
-        key.matches("[0-7][0-9a-f]{15}-.*")
-            ? findEntry(Long.parseLong(key.substring(0, SEQUENCE_DIGIT_COUNT), 16))
-            : null;
-    if (entry == null) {
-      return null;
-    }
+  private static List<LocalAttachment> createRecords(OutboxEntry entry) {
+    List<LocalAttachment> records = new ArrayList<>();
     for (Operation operation : entry.transaction().getOperationsList()) {
       Attachment attachment = Attachment.find(operation.getSet().getValue());
-      if (attachment != null && isIntact(key, attachment)) {
-        return LocalAttachment.newBuilder()
-            .setAttachment(attachment.toString())
-            .setTransaction(entry.transaction().getId())
-            .setSequence(entry.sequence())
-            .build();
+      if (attachment != null) {
+        records.add(
+            LocalAttachment.newBuilder()
+                .setAttachment(attachment.toString())
+                .setTransaction(entry.transaction().getId())
+                .setSequence(entry.sequence())
+                .build());
       }
     }
-    return null;
+    return records;
   }
 
-  /** A save with an unknown outcome can have left its sequence number to the next one. */
-  private boolean hasOtherEntry(LocalAttachment record) {
-    OutboxEntry entry = findEntry(record.getSequence());
-    return entry != null
-        && entry.transaction().getOmission() == Omission.OMISSION_UNSPECIFIED
-        && !entry.transaction().getId().equals(record.getTransaction());
+  /** Returns 0, which no entry has, unless {@link #createKey} has made {@code key}. */
+  private static long parseSequence(String key) {
+    return key.matches("[0-7][0-9a-f]{15}-.*")
+        ? Long.parseLong(key.substring(0, SEQUENCE_DIGIT_COUNT), 16)
+        : 0;
   }
 
   private @Nullable OutboxEntry findEntry(long sequence) {

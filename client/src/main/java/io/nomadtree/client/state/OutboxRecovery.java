@@ -139,7 +139,7 @@ final class OutboxRecovery {
     }
   }
 
-  private static boolean isEmptyPlaceholder(OutboxEntry entry) {
+  static boolean isEmptyPlaceholder(OutboxEntry entry) {
     return Placeholders.isLost(entry.transaction());
   }
 

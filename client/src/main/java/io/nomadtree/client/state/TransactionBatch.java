@@ -97,16 +97,16 @@ public final class TransactionBatch {
   List<SavedTransaction> save() {
     if (!built.isEmpty()) {
       attachmentsByKey.values().removeIf(record -> !isWritten(record));
-      attachmentsByKey.forEach(outbox.attachments::writeRecord);
       try {
         outbox.append(
             state, built.stream().map(SavedTransaction::transaction).collect(Collectors.toList()));
       } catch (SaveOutcomeUnknownException e) {
-        attachmentsByKey.keySet().forEach(outbox.attachments::forget);
+        // The next open finds out whether their entries are saved.
         unsavedKeys.removeAll(attachmentsByKey.keySet());
         throw e;
       }
       unsavedKeys.removeAll(attachmentsByKey.keySet());
+      attachmentsByKey.forEach(outbox.attachments::addRecord);
       view.keepChanges();
     }
     return built;

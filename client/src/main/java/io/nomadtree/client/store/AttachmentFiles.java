@@ -5,7 +5,10 @@ import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.RandomAccessFile;
+import java.nio.file.DirectoryIteratorException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
@@ -33,12 +36,18 @@ final class AttachmentFiles implements AttachmentStorage {
 
   @Override
   public List<String> listKeys() {
-    String[] names = directory.toFile().list();
     Set<String> keys = new TreeSet<>();
-    for (String name : names == null ? new String[0] : names) {
-      if (name.matches("[0-9a-z-]+\\.(content|record|partial)")) {
-        keys.add(name.substring(0, name.indexOf('.')));
+    try (DirectoryStream<Path> files = Files.newDirectoryStream(directory)) {
+      for (Path file : files) {
+        String name = file.getFileName().toString();
+        if (name.matches("[0-9a-z-]+\\.(content|record|partial)")) {
+          keys.add(name.substring(0, name.indexOf('.')));
+        }
       }
+    } catch (NoSuchFileException e) {
+      // The first attachment creates the directory.
+    } catch (IOException | DirectoryIteratorException e) {
+      throw createReadException(directory.toFile(), e);
     }
     return new ArrayList<>(keys);
   }
@@ -58,6 +67,7 @@ final class AttachmentFiles implements AttachmentStorage {
     } catch (IOException e) {
       throw new StoreException(StoreException.Kind.NO_SPACE, "cannot write " + file + ": " + e, e);
     }
+    StoreFiles.syncDirectory(directory);
   }
 
   @Override
@@ -69,13 +79,17 @@ final class AttachmentFiles implements AttachmentStorage {
       input.readFully(content);
       return content;
     } catch (IOException e) {
-      throw new StoreException(StoreException.Kind.DAMAGED, "cannot read " + file + ": " + e, e);
+      throw createReadException(file, e);
     }
   }
 
-  /** It also makes the name of the content durable. */
+  /** The record of an upload is small, and leads to the release of its content. */
   @Override
   public void writeRecord(String key, LocalAttachment record) {
+    reserve.runWrite(() -> replaceRecord(key, record));
+  }
+
+  private void replaceRecord(String key, LocalAttachment record) {
     File file = getFile(key, "partial");
     try {
       try (FileOutputStream output = new FileOutputStream(file)) {
@@ -91,13 +105,18 @@ final class AttachmentFiles implements AttachmentStorage {
 
   @Override
   public @Nullable LocalAttachment readRecord(String key) {
-    try (BufferedSource input = Okio.buffer(Okio.source(getFile(key, "record")))) {
+    File file = getFile(key, "record");
+    try (BufferedSource input = Okio.buffer(Okio.source(file))) {
       byte[] value = input.readByteArray();
-      return Checksums.hasChecksum(value)
-          ? LocalAttachment.parseFrom(Checksums.decodeValue(Checksums.NO_KEY, value))
-          : null;
+      if (!Checksums.hasChecksum(value)) {
+        throw new IOException("the record has no checksum");
+      }
+      return LocalAttachment.parseFrom(Checksums.decodeValue(Checksums.NO_KEY, value));
     } catch (IOException e) {
-      return null;
+      if (Files.notExists(file.toPath())) {
+        return null;
+      }
+      throw createReadException(file, e);
     }
   }
 
@@ -113,6 +132,11 @@ final class AttachmentFiles implements AttachmentStorage {
     if (Files.isDirectory(directory)) {
       StoreFiles.syncDirectory(directory);
     }
+  }
+
+  private static StoreException createReadException(File file, Exception cause) {
+    return new StoreException(
+        StoreException.Kind.DAMAGED, "cannot read " + file + ": " + cause, cause);
   }
 
   private File getFile(String key, String extension) {

@@ -6,8 +6,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The attachments of one {@link DeviceStore}: content and a record under each key. The SDK writes
- * both before the outbox entry, and deletes them if that is not saved. The rules of {@link
- * DeviceStore} apply to each method. A key has digits, lower-case letters and {@code -}.
+ * the content before the outbox entry, and the record after it. The rules of {@link DeviceStore}
+ * apply to each method. A key has digits, lower-case letters and {@code -}.
  */
 public interface AttachmentStorage {
   /** Returns the keys that have content or a record. */
@@ -21,7 +21,7 @@ public interface AttachmentStorage {
 
   void writeRecord(String key, LocalAttachment record);
 
-  /** Returns null if the record is missing or damaged. */
+  /** Returns null only if the record does not exist. Throws if it is damaged or unreadable. */
   @Nullable LocalAttachment readRecord(String key);
 
   /** Removes the content and the record, so that no file keeps their bytes. */

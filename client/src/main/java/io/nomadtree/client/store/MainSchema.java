@@ -8,7 +8,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The format of a {@link SqliteStore}'s main database, and what outlasts damage to its state. */
 final class MainSchema {
-  private static final int FORMAT_VERSION = 3;
+  private static final int FORMAT_VERSION = 4;
+
+  /** It has the tables of the current format, whose replicas can also hold snapshots of queries. */
+  private static final int FIRST_CHECKED_VERSION = 3;
 
   /** An empty file that tells a lost database from a new one. */
   private static final String MARKER_NAME = "created";
@@ -69,14 +72,15 @@ final class MainSchema {
     int version = readVersion(database);
     // Each format from 3 on stores its version twice, which tells a newer one from a changed byte.
     int versionCopy = database.query("PRAGMA application_id", row -> row.getInt(1)).get(0);
-    if ((version < 0 || version > FORMAT_VERSION) && versionCopy != FORMAT_VERSION) {
+    boolean hasKnownCopy = versionCopy >= FIRST_CHECKED_VERSION && versionCopy <= FORMAT_VERSION;
+    if ((version < 0 || version > FORMAT_VERSION) && !hasKnownCopy) {
       return;
     }
     // The check of the schema's table includes the list of free pages.
-    if ((versionCopy == FORMAT_VERSION && version != FORMAT_VERSION)
+    if ((hasKnownCopy && version != versionCopy)
         || database.query("PRAGMA auto_vacuum", row -> row.getInt(1)).get(0) != 0
         || !database.isIntact("sqlite_schema")
-        || (version == FORMAT_VERSION
+        || (version >= FIRST_CHECKED_VERSION
             && !TABLES.stream().allMatch(table -> table.isDefined(database)))) {
       throw new StoreException(StoreException.Kind.DAMAGED, "the first page is damaged", null);
     }
@@ -131,10 +135,9 @@ final class MainSchema {
     if (version < FORMAT_VERSION) {
       main.runTransaction(
           () -> {
-            boolean hasReplicaTable = ReplicaFiles.TABLE.exists(main);
-            TABLES.forEach(table -> table.createIfAbsent(main));
-            if (!hasReplicaTable) {
-              replicas.recordNumber(version == 0 ? ReplicaFiles.NO_FILE : ReplicaFiles.MAIN_FILE);
+            // A later format without tables is in a repair, which recovers their rows next.
+            if (version < FIRST_CHECKED_VERSION) {
+              createTables(version, replicas);
             }
             main.setPragma("user_version = " + FORMAT_VERSION);
             main.setPragma("application_id = " + FORMAT_VERSION);
@@ -142,6 +145,14 @@ final class MainSchema {
     }
     return version == 0
         && (hasFileWithPrefix(MARKER_NAME) || hasFileWithPrefix(ReplicaFiles.PREFIX));
+  }
+
+  private void createTables(int formerVersion, ReplicaFiles replicas) {
+    boolean hasReplicaTable = ReplicaFiles.TABLE.exists(main);
+    TABLES.forEach(table -> table.createIfAbsent(main));
+    if (!hasReplicaTable) {
+      replicas.recordNumber(formerVersion == 0 ? ReplicaFiles.NO_FILE : ReplicaFiles.MAIN_FILE);
+    }
   }
 
   void rebuildDamagedTables() {

@@ -6,6 +6,7 @@ import io.nomadtree.client.query.QueryCache;
 import io.nomadtree.client.query.SnapshotStore.Snapshot;
 import io.nomadtree.core.Hashes;
 import io.nomadtree.core.NodeId;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -30,6 +31,10 @@ final class SqliteSnapshots {
   private static final String MIN_USABLE_CHANGE =
       LAST_CHANGE + " - " + QueryCache.MAX_CHANGED_ID_COUNT;
 
+  /** A trigger cannot compute a checksum, so each row of the log has its IDs a second time. */
+  private static final String JOINED_IDS =
+      "CAST(id || parent || coalesce(former_parent, x'') AS BLOB)";
+
   private final SqliteDatabase database;
 
   SqliteSnapshots(SqliteDatabase database) {
@@ -50,8 +55,11 @@ final class SqliteSnapshots {
             name);
     List<List<NodeId>> changes =
         database.queryIntact(
-            "SELECT id, parent, former_parent FROM query_changes"
-                + " WHERE number > (SELECT last_change FROM query_snapshots WHERE name = ?)",
+            "SELECT id, parent, former_parent, copy IS "
+                + JOINED_IDS
+                + " AND number = last_change + row_number() OVER (ORDER BY number)"
+                + " FROM query_snapshots CROSS JOIN query_changes"
+                + " WHERE name = ? AND number > last_change",
             SqliteSnapshots::readIds,
             name);
     if (content == null || changes == null) {
@@ -126,23 +134,27 @@ final class SqliteSnapshots {
             + " (name TEXT NOT NULL UNIQUE, last_change INTEGER NOT NULL, content BLOB NOT NULL)");
     database.update(
         "CREATE TABLE IF NOT EXISTS query_changes (number INTEGER PRIMARY KEY,"
-            + " id BLOB NOT NULL, parent BLOB NOT NULL, former_parent BLOB)");
+            + " id BLOB NOT NULL, parent BLOB NOT NULL, former_parent BLOB, copy BLOB NOT NULL)");
     // An insert can replace a node that had another parent, and then runs no delete trigger.
-    createTrigger("INSERT", "NEW.id, NEW.parent, (SELECT parent FROM nodes WHERE id = NEW.id)");
-    createTrigger("UPDATE", "OLD.id, OLD.parent, NULL");
-    createTrigger("DELETE", "OLD.id, OLD.parent, NULL");
+    createTrigger("INSERT", "NEW", "(SELECT parent FROM nodes WHERE id = NEW.id)");
+    createTrigger("UPDATE", "OLD", "NULL");
+    createTrigger("DELETE", "OLD", "NULL");
   }
 
-  private void createTrigger(String event, String values) {
+  private void createTrigger(String event, String row, String formerParent) {
     database.update(
         String.format(
             "CREATE TRIGGER IF NOT EXISTS log_%1$s BEFORE %1$s ON nodes"
                 + " WHEN (SELECT max(last_change) FROM query_snapshots) >= %2$s"
-                + " BEGIN INSERT INTO query_changes VALUES (NULL, %3$s); END",
-            event, MIN_USABLE_CHANGE, values));
+                + " BEGIN INSERT INTO query_changes SELECT NULL, id, parent, former_parent, %3$s FROM"
+                + " (SELECT %4$s.id AS id, %4$s.parent AS parent, %5$s AS former_parent); END",
+            event, MIN_USABLE_CHANGE, JOINED_IDS, row, formerParent));
   }
 
-  private static List<NodeId> readIds(ResultSet row) throws SQLException {
+  private static List<NodeId> readIds(ResultSet row) throws SQLException, IOException {
+    if (!row.getBoolean(4)) {
+      throw new IOException("a row of the table query_changes is damaged");
+    }
     List<NodeId> ids = new ArrayList<>();
     for (int column = 1; column <= 3; column++) {
       byte[] id = row.getBytes(column);

@@ -53,10 +53,7 @@ public final class AttachmentTransfer {
   public UploadAttachmentResponse upload(
       Attachment attachment, TransactionId transaction, Source source, Failover failover)
       throws InterruptedException {
-    UploadAttachmentRequest.Builder request =
-        UploadAttachmentRequest.newBuilder()
-            .setAttachment(attachment.toString())
-            .setTransaction(TransactionIds.format(transaction));
+    UploadAttachmentRequest.Builder request = createRequest(attachment, transaction);
     UploadAttachmentResponse response =
         UploadAttachmentResponse.newBuilder().setStatus(Status.INCOMPLETE).build();
     boolean isOffsetKnown = false;
@@ -75,14 +72,7 @@ public final class AttachmentTransfer {
       }
       request.setOffset(offset).setContent(UnsafeByteOperations.unsafeWrap(content));
       try {
-        response =
-            options
-                .connection()
-                .send(
-                    call.withUploadMillis(PART_TIMEOUT_MILLIS),
-                    "/v1/attachments/upload",
-                    request.build(),
-                    UploadAttachmentResponse.parser());
+        response = sendPart(call, request.build());
         isOffsetKnown = true;
         uploadSizer.recordSuccess(byteCount, failover.getCallMillis());
         failover.recordProgress();
@@ -95,6 +85,39 @@ public final class AttachmentTransfer {
       }
     }
     return response;
+  }
+
+  /** Asks for the status of an upload, and sends no content. Returns null after the timeout. */
+  public @Nullable UploadAttachmentResponse queryStatus(
+      Attachment attachment, TransactionId transaction, Failover failover)
+      throws InterruptedException {
+    UploadAttachmentRequest request = createRequest(attachment, transaction).build();
+    for (Call call = failover.createCall(); call != null; call = failover.createCall()) {
+      try {
+        return sendPart(call, request);
+      } catch (IOException | NomadtreeException e) {
+        waitAfterFailure(e, uploadSizer, failover);
+      }
+    }
+    return null;
+  }
+
+  private static UploadAttachmentRequest.Builder createRequest(
+      Attachment attachment, TransactionId transaction) {
+    return UploadAttachmentRequest.newBuilder()
+        .setAttachment(attachment.toString())
+        .setTransaction(TransactionIds.format(transaction));
+  }
+
+  private UploadAttachmentResponse sendPart(Call call, UploadAttachmentRequest request)
+      throws IOException {
+    return options
+        .connection()
+        .send(
+            call.withUploadMillis(PART_TIMEOUT_MILLIS),
+            "/v1/attachments/upload",
+            request,
+            UploadAttachmentResponse.parser());
   }
 
   /**

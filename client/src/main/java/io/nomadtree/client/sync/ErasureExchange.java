@@ -10,6 +10,7 @@ import io.nomadtree.protocol.SyncRequest;
 import java.util.HashSet;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ErasureExchange {
   private final SyncState state;
+  private final BooleanSupplier attachmentEraser;
 
   /** Null unless the exchange is running. */
   private @Nullable ErasureNotice notice;
@@ -26,7 +28,9 @@ final class ErasureExchange {
   private long nextSequence;
   private boolean isAcknowledging;
 
-  ErasureExchange(SyncState state) {
+  /** See {@link SyncSession} for {@code attachmentEraser}. */
+  ErasureExchange(SyncState state, BooleanSupplier attachmentEraser) {
+    this.attachmentEraser = attachmentEraser;
     this.state = state;
   }
 
@@ -57,7 +61,7 @@ final class ErasureExchange {
     return true;
   }
 
-  /** Returns null, and stops, if the store has failed. */
+  /** Returns null, and stops, if the store has failed or can still have an erased attachment. */
   @Nullable SyncRequest createRequest(int maxBytes) {
     ErasureNotice current = Objects.requireNonNull(notice);
     Set<Long> keys = new HashSet<>(current.getPlacementKeysList());
@@ -73,6 +77,10 @@ final class ErasureExchange {
                           transaction.toByteString(), keys::contains),
               erasures);
       if (erasures.getRecordsCount() == 0) {
+        if (!attachmentEraser.getAsBoolean()) {
+          stop();
+          return null;
+        }
         state.purgeFiles(current.getRevision());
         isAcknowledging = true;
       }

@@ -25,6 +25,7 @@ import java.net.ConnectException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -75,11 +76,16 @@ public final class SyncSession {
   private boolean hasSearchedLostEntries;
   private boolean isComplete;
 
-  public SyncSession(SyncState state, Failover failover, Mode mode) {
+  /**
+   * @param attachmentEraser deletes the attachments whose erasure only the server knows of, and
+   *     returns whether it has succeeded. It blocks only if the store has such an attachment
+   */
+  public SyncSession(
+      SyncState state, Failover failover, Mode mode, BooleanSupplier attachmentEraser) {
     this.mode = mode;
     this.state = state;
     this.failover = failover;
-    erasure = new ErasureExchange(state);
+    erasure = new ErasureExchange(state, attachmentEraser);
   }
 
   /** Returns the next request, or null if the sync is complete or its timeout has expired. */

@@ -72,13 +72,30 @@ class SqliteStoreTest {
     }
   }
 
+  /** SDK 0.4.0 would leave the snapshots of queries out of an erasure. */
+  @Test
+  void raisesTheFormatOfRelease04() {
+    Path file = directory.resolve(SqliteStore.FILE_NAME);
+    SqliteStore.open(directory).close();
+    try (SqliteDatabase database = new SqliteDatabase(file)) {
+      database.setPragma("user_version = 3");
+      database.setPragma("application_id = 3");
+    }
+
+    SqliteStore.open(directory).close();
+
+    try (SqliteDatabase database = new SqliteDatabase(file)) {
+      assertThat(database.query("PRAGMA user_version", row -> row.getInt(1))).containsExactly(4);
+    }
+  }
+
   @Test
   void refusesANewerFormat() {
     try (SqliteDatabase database = new SqliteDatabase(directory.resolve(SqliteStore.FILE_NAME))) {
-      database.setPragma("user_version = 4");
+      database.setPragma("user_version = 5");
     }
 
-    assertThatThrownBy(() -> SqliteStore.open(directory)).hasMessageContaining("format version 4");
+    assertThatThrownBy(() -> SqliteStore.open(directory)).hasMessageContaining("format version 5");
   }
 
   @Test
