@@ -23,8 +23,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The content of attachments in an object store. The parts of an upload stay as they have arrived,
- * and never change. Its manifest is written last, once the parts have the hash. So no node has any
- * state of an upload. Thread-safe; a method blocks unless it returns a future.
+ * and only a damaged one is replaced. Its manifest is written last, once the parts have the hash.
+ * So no node has any state of an upload. Thread-safe; a method blocks unless it returns a future.
  */
 public record AttachmentStore(ObjectStore objects) {
   /** Of a stored part, and of one read. */
@@ -74,7 +74,10 @@ public record AttachmentStore(ObjectStore objects) {
     await(objects.putObject(name.getMarkerName(), marker.toByteString()));
   }
 
-  /** Stores all of a small attachment as one object, or throws if it lacks the hash. */
+  /**
+   * Stores all of a small attachment as one object, which replaces a damaged one. Throws if the
+   * content lacks the hash.
+   */
   public void storeWhole(
       UploadName name, Attachment attachment, TransactionId transaction, ByteString content) {
     MessageDigest digest = Hashes.createSha256();
@@ -82,51 +85,106 @@ public record AttachmentStore(ObjectStore objects) {
     checkUploadedHash(attachment, Attachment.formatDigest(digest));
     AttachmentManifest.Builder manifest = createManifest(attachment, transaction);
     await(
-        objects.putObjectIfAbsent(
+        objects.putObject(
             name.getManifestName(), manifest.setContent(content).build().toByteString()));
   }
 
+  /** An existing part is replaced only if it is damaged, because a manifest can name it. */
   public void storeParts(UploadName name, int offset, ByteString content) {
     for (int index = 0; index < content.size(); index += MAX_PART_BYTES) {
       int endIndex = Math.min(content.size(), index + MAX_PART_BYTES);
       Part part = Part.newBuilder().setStart(offset + index).setEnd(offset + endIndex).build();
-      await(objects.putObjectIfAbsent(name.getPartName(part), content.substring(index, endIndex)));
+      ByteString bytes = content.substring(index, endIndex);
+      if (!await(objects.putObjectIfAbsent(name.getPartName(part), bytes))
+          && !isIntact(name, part)) {
+        await(objects.putObject(name.getPartName(part), bytes));
+      }
     }
   }
 
   /**
-   * Completes the upload if it has all parts, and returns the bytes that it has from the start. If
-   * they lack the hash, it deletes them and throws.
+   * Completes the upload if it has all parts, and returns the bytes that it has from the start. A
+   * damaged part counts as missing, also after an earlier completion, so that the next upload
+   * replaces it. If intact parts lack the hash, it deletes them and throws.
    */
   public int completeUpload(UploadName name, Attachment attachment, TransactionId transaction) {
-    if (listUploads(attachment).contains(name)) {
+    if (isIntact(name)) {
       await(objects.syncObject(name.getManifestName()));
       return attachment.size();
     }
+    List<Part> parts = listParts(name, attachment);
+    AttachmentManifest manifest = chainParts(attachment, transaction, parts);
+    if (getEnd(manifest) < attachment.size()) {
+      return getEnd(manifest);
+    }
+    String hash;
+    try {
+      hash = computeHash(new Stored(name, attachment, manifest));
+    } catch (DamagedObjectException _) {
+      parts.removeIf(part -> !isIntact(name, part));
+      manifest = chainParts(attachment, transaction, parts);
+      if (getEnd(manifest) < attachment.size()) {
+        return getEnd(manifest);
+      }
+      hash = computeHash(new Stored(name, attachment, manifest));
+    }
+    if (!hash.equals(attachment.sha256()) && !listUploads(attachment).contains(name)) {
+      await(ObjectStores.deleteDirectory(objects, name.getPartDirectory(), Runnable::run));
+    }
+    checkUploadedHash(attachment, hash);
+    for (Part part : manifest.getPartsList()) {
+      await(objects.syncObject(name.getPartName(part)));
+    }
+    await(objects.putObject(name.getManifestName(), manifest.toByteString()));
+    return attachment.size();
+  }
+
+  private List<Part> listParts(UploadName name, Attachment attachment) {
+    List<Part> parts = new ArrayList<>();
+    for (String partName : await(objects.listDirectory(name.getPartDirectory()))) {
+      if (name.equals(UploadName.find(partName))) {
+        parts.add(UploadName.parsePart(partName));
+      }
+    }
+    parts.removeIf(part -> part.getEnd() > attachment.size());
+    return parts;
+  }
+
+  /** Returns a manifest with those of the sorted {@code parts} that leave no gap from offset 0. */
+  private static AttachmentManifest chainParts(
+      Attachment attachment, TransactionId transaction, List<Part> parts) {
     AttachmentManifest.Builder manifest = createManifest(attachment, transaction);
     int end = 0;
-    for (String partName : await(objects.listDirectory(name.getPartDirectory()))) {
-      if (!name.equals(UploadName.find(partName))) {
-        continue;
-      }
-      Part part = UploadName.parsePart(partName);
-      if (part.getStart() <= end && end < part.getEnd() && part.getEnd() <= attachment.size()) {
+    for (Part part : parts) {
+      if (part.getStart() <= end && end < part.getEnd()) {
         manifest.addParts(part);
         end = part.getEnd();
       }
     }
-    if (end == attachment.size()) {
-      String hash = computeHash(new Stored(name, attachment, manifest.build()));
-      if (!hash.equals(attachment.sha256()) && !listUploads(attachment).contains(name)) {
-        await(ObjectStores.deleteDirectory(objects, name.getPartDirectory(), Runnable::run));
-      }
-      checkUploadedHash(attachment, hash);
-      for (Part part : manifest.getPartsList()) {
-        await(objects.syncObject(name.getPartName(part)));
-      }
-      await(objects.putObjectIfAbsent(name.getManifestName(), manifest.build().toByteString()));
+    return manifest.build();
+  }
+
+  private static int getEnd(AttachmentManifest manifest) {
+    return manifest.getPartsCount() == 0 ? 0 : manifest.getPartsList().getLast().getEnd();
+  }
+
+  /** Returns whether the upload is complete, and its content has the hash. */
+  private boolean isIntact(UploadName name) {
+    try {
+      Stored stored = findStored(name);
+      return stored != null && computeHash(stored).equals(name.sha256());
+    } catch (DamagedObjectException _) {
+      return false;
     }
-    return end;
+  }
+
+  private boolean isIntact(UploadName name, Part part) {
+    try {
+      await(readPart(name, part, part.getStart(), part.getEnd()));
+      return true;
+    } catch (DamagedObjectException _) {
+      return false;
+    }
   }
 
   /** Returns up to {@code maxByteCount} bytes from {@code offset} on, and none only at the end. */

@@ -26,7 +26,8 @@ import java.util.concurrent.CompletableFuture;
  * files are in the top directory, so that one listing finds all that killed writers have left.
  *
  * <p>The top directory is never created, so a file system that is not mounted is unavailable, and
- * does not look like an empty store. The same holds for a symbolic link without a target.
+ * does not look like an empty store. The same holds for a symbolic link without a target, and for a
+ * top directory that this instance has seen as a mount point, and that no longer is one.
  */
 public final class DirectoryObjectStore extends BlockingObjectStore {
   /** A concurrent delete can remove a write's temporary file, or its empty target directory. */
@@ -41,6 +42,7 @@ public final class DirectoryObjectStore extends BlockingObjectStore {
 
   private final Path root;
   private final DirectorySyncer syncer;
+  private volatile boolean hasBeenMountPoint;
 
   public DirectoryObjectStore(Path root) {
     this(root, DurableFiles::syncDirectory);
@@ -50,6 +52,7 @@ public final class DirectoryObjectStore extends BlockingObjectStore {
     super(root.toString());
     this.root = root.toAbsolutePath();
     this.syncer = syncer;
+    hasBeenMountPoint = isMountPoint(this.root);
   }
 
   @Override
@@ -173,6 +176,7 @@ public final class DirectoryObjectStore extends BlockingObjectStore {
     for (Path path = file; !path.equals(root); path = getParent(path)) {
       syncer.syncDirectory(getParent(path));
     }
+    checkRootExists();
   }
 
   private void createDirectories(Path directory) throws IOException {
@@ -222,6 +226,21 @@ public final class DirectoryObjectStore extends BlockingObjectStore {
   private void checkRootExists() throws IOException {
     if (!Files.isDirectory(root)) {
       throw new IOException("the directory does not exist");
+    }
+    if (isMountPoint(root)) {
+      hasBeenMountPoint = true;
+    } else if (hasBeenMountPoint) {
+      throw new IOException("the directory's file system is no longer mounted");
+    }
+  }
+
+  /** Returns false also if the platform or the file system does not tell. */
+  private static boolean isMountPoint(Path directory) {
+    try {
+      return !Files.getAttribute(directory, "unix:dev")
+          .equals(Files.getAttribute(directory.resolve(".."), "unix:dev"));
+    } catch (IOException | UnsupportedOperationException e) {
+      return false;
     }
   }
 

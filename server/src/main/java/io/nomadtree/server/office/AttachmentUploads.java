@@ -32,6 +32,8 @@ final class AttachmentUploads {
   /** Below the time for which an SDK waits for a reply. */
   private static final long MAX_COMPLETION_WAIT_MILLIS = 1500;
 
+  private static final long COMPLETION_RETENTION_SECONDS = 30;
+
   private record Upload(
       ClusterAccess cluster,
       Attachment attachment,
@@ -41,7 +43,10 @@ final class AttachmentUploads {
 
   private final AttachmentStore store;
 
-  /** The running checks of a hash. Each yields what {@link AttachmentStore#completeUpload} does. */
+  /**
+   * The running and recent checks of a hash. Each yields what {@link
+   * AttachmentStore#completeUpload} does.
+   */
   private final Map<UploadName, CompletableFuture<Integer>> completions = new ConcurrentHashMap<>();
 
   AttachmentUploads(AttachmentStore store) {
@@ -120,32 +125,49 @@ final class AttachmentUploads {
     if (!content.isEmpty() && offset + content.size() < size) {
       return createReply(Status.INCOMPLETE).setOffset(offset + content.size());
     }
+    CompletableFuture<Integer> completion = startCompletion(upload);
     int storedBytes =
         await(
-            startCompletion(upload)
+            completion
                 .copy()
                 .completeOnTimeout(-1, MAX_COMPLETION_WAIT_MILLIS, TimeUnit.MILLISECONDS));
+    if (storedBytes >= 0) {
+      completions.remove(upload.name, completion);
+    }
     return storedBytes == size
         ? createStoredReply(upload)
         : createReply(Status.INCOMPLETE).setOffset(storedBytes < 0 ? size : storedBytes);
   }
 
-  /** It goes on after the request, so that a slow store cannot make each attempt time out. */
+  /**
+   * It goes on after the request, so that a slow store cannot make each attempt time out. A success
+   * stays for the next request, which would otherwise check the hash again.
+   */
   private CompletableFuture<Integer> startCompletion(Upload upload) {
-    return completions.computeIfAbsent(
-        upload.name,
-        name ->
-            CompletableFuture.supplyAsync(
-                () -> {
-                  try {
-                    int storedBytes =
-                        store.completeUpload(name, upload.attachment, upload.transaction);
-                    return deleteIfErased(upload) ? 0 : storedBytes;
-                  } finally {
-                    completions.remove(name);
-                  }
-                },
-                upload.cluster.runtime().executor()));
+    CompletableFuture<Integer> started = new CompletableFuture<>();
+    CompletableFuture<Integer> running = completions.putIfAbsent(upload.name, started);
+    if (running != null) {
+      return running;
+    }
+    Runnable removal = () -> completions.remove(upload.name, started);
+    return started.completeAsync(
+        () -> {
+          int storedBytes = 0;
+          try {
+            int foundBytes =
+                store.completeUpload(upload.name, upload.attachment, upload.transaction);
+            storedBytes = deleteIfErased(upload) ? 0 : foundBytes;
+            return storedBytes;
+          } finally {
+            if (storedBytes == upload.attachment.size()) {
+              CompletableFuture.delayedExecutor(COMPLETION_RETENTION_SECONDS, TimeUnit.SECONDS)
+                  .execute(removal);
+            } else {
+              removal.run();
+            }
+          }
+        },
+        upload.cluster.runtime().executor());
   }
 
   /** Call it after a write, which can have followed the erasure's own deletion. */

@@ -2,6 +2,7 @@ package io.nomadtree.server.objectstore;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
@@ -22,6 +23,21 @@ class DirectoryObjectStoreTest extends ObjectStoreContract {
   @Override
   ObjectStore openEmptyStore() {
     return new DirectoryObjectStore(directory);
+  }
+
+  @Test
+  void isUnavailableWhileItsMountIsGone(@TempDir Path mountPoint) throws Exception {
+    assumeTrue(runCommand("mount", "-t", "tmpfs", "tmpfs", mountPoint.toString()), "needs root");
+    try (ObjectStore mounted = new DirectoryObjectStore(mountPoint)) {
+      assertThat(runCommand("umount", mountPoint.toString())).isTrue();
+
+      assertThatThrownBy(mounted.putObject("a", FIRST)::join)
+          .hasMessageContaining("no longer mounted");
+    }
+  }
+
+  private static boolean runCommand(String... command) throws Exception {
+    return new ProcessBuilder(command).start().waitFor() == 0;
   }
 
   @Test
