@@ -5,7 +5,7 @@ import { formatError } from "../../site-support/errors.js";
 import { installDoubleTapGuard } from "./double-tap.js";
 import { restoreItems } from "./durable-items.js";
 import { SessionContext } from "./hooks.js";
-import { completeSignOut, openSession, signIn } from "./session.js";
+import { completeSignOut, openSession, signIn, signOut, type Session } from "./session.js";
 import "./style.css";
 
 /** Removes a token from the address, and returns whether it has signed a rep in. */
@@ -22,11 +22,28 @@ async function consumeSignInLink(): Promise<boolean> {
   return isSignedIn;
 }
 
-async function createPage() {
+function describeSignOutFailure(error: unknown): string {
+  return (
+    `The accounts may still be on this tablet: ${formatError(error)}. ` +
+    "Each start of the app tries to remove them again."
+  );
+}
+
+/** The accounts leave the screen at once, because their erasure can take long, or fail. */
+function endSession(session: Session): void {
+  render(<p class="empty">Removing the accounts from this tablet…</p>, document.body);
+  signOut(session).then(
+    () => location.reload(),
+    (error: unknown) =>
+      render(<SignInPage initialError={describeSignOutFailure(error)} />, document.body),
+  );
+}
+
+async function createPage(signOutFailure: string | undefined) {
   try {
     const session = await openSession();
     if (!session) {
-      return <SignInPage />;
+      return <SignInPage initialError={signOutFailure} />;
     }
     // Without persistence, a browser that is short of space may evict the outbox.
     // WebKitGTK has no storage manager.
@@ -35,7 +52,7 @@ async function createPage() {
     }
     return (
       <SessionContext.Provider value={session}>
-        <App />
+        <App onSignOut={() => endSession(session)} />
       </SessionContext.Provider>
     );
   } catch (error) {
@@ -49,10 +66,9 @@ addEventListener("hashchange", () => {
 });
 // If IndexedDB is unavailable, the page reports it when the store fails to open.
 await restoreItems().catch(() => undefined);
-// If it fails, the next start tries again.
-await completeSignOut().catch(() => undefined);
+const signOutFailure = await completeSignOut().then(() => undefined, describeSignOutFailure);
 await consumeSignInLink();
-render(await createPage(), document.body);
+render(await createPage(signOutFailure), document.body);
 if ("serviceWorker" in navigator) {
   await navigator.serviceWorker.register("service-worker.js");
 }

@@ -4,6 +4,7 @@ import { IndexedDbStorage } from "@nomadtree/sdk/browser";
 import initSqlite from "@sqlite.org/sqlite-wasm";
 import { waitForItems, writeItem } from "./durable-items.js";
 import { recordNotices } from "./notices.js";
+import { reportInterruptedSaves } from "./photo-saves.js";
 
 export interface Session {
   readonly repName: string;
@@ -106,24 +107,37 @@ export async function signOut(session: Session): Promise<void> {
   }
   await session.device.close();
   await completeSignOut();
-  location.reload();
 }
 
-/** Erases the replica of each rep whose sign-out has begun, also before a kill or in another tab. */
+/**
+ * Erases the replica of each rep whose sign-out has begun, also before a kill or in another tab. It
+ * throws the first failure after it has tried them all, and the next call repeats those that failed.
+ */
 export async function completeSignOut(): Promise<void> {
+  const failures: unknown[] = [];
   for (const repName of listRepNames().filter((each) => findToken(each) === null)) {
-    const device = await openDevice(repName);
-    try {
-      // During each wait, the rep can have signed in again in another tab.
-      if (findToken(repName) === null) {
-        await device.resetCache();
-      }
-    } finally {
-      await device.close();
-    }
+    await eraseReplica(repName).catch((failure: unknown) => failures.push(failure));
+  }
+  if (failures.length > 0) {
+    throw failures[0];
+  }
+}
+
+async function eraseReplica(repName: string): Promise<void> {
+  const device = await openDevice(repName);
+  try {
+    // During each wait, the rep can have signed in again in another tab.
     if (findToken(repName) === null) {
-      writeItem(getTokenKey(repName), null);
+      await device.resetCache();
+      if (await device.hasPendingErasure()) {
+        throw new Error("a part of the store is unreadable, and can hold unsent work");
+      }
     }
+  } finally {
+    await device.close();
+  }
+  if (findToken(repName) === null) {
+    writeItem(getTokenKey(repName), null);
   }
 }
 
@@ -144,6 +158,7 @@ export async function openSession(): Promise<Session | undefined> {
   });
   const device = await openDevice(repName);
   recordNotices(device, repName);
+  await reportInterruptedSaves(repName);
   if (device.getSubscriptions().length === 0) {
     await device.subscribe(["/sales"]);
   }

@@ -12,7 +12,7 @@ export class Rep {
   ) {}
 
   /** Opens `url`. The test fails on an uncaught error or a violation of the page's policy. */
-  static async open(url: string): Promise<Rep> {
+  static async open(url: string, quotaSize?: number): Promise<Rep> {
     const profileDirectory = await createTemporaryDirectory();
     const context = await launchChromium(profileDirectory);
     context.setDefaultTimeout(120_000);
@@ -29,6 +29,14 @@ export class Rep {
       await rm(profileDirectory, { recursive: true });
       expect(errors).toEqual([]);
     });
+    if (quotaSize !== undefined) {
+      // Chromium caches the free space of an origin, so this precedes the first write.
+      const devTools = await context.newCDPSession(page);
+      await devTools.send("Storage.overrideQuotaForOrigin", {
+        origin: new URL(url).origin,
+        quotaSize,
+      });
+    }
     await page.goto(url);
     await page.evaluate(() => navigator.serviceWorker.ready.then(() => undefined));
     return new Rep(context, page);

@@ -5,11 +5,13 @@ import { useRoute } from "../../../site-support/route.js";
 import { useOrphanedDrafts } from "../drafts.js";
 import { formatMoney } from "../format.js";
 import { useAutoSync, useLiveQuery, useOutbox, useSession } from "../hooks.js";
+import { listPhotoSaves } from "../photo-saves.js";
 import { listAccounts, sumMonth, type Account } from "../sales.js";
-import { hasExpiredToken, signOut } from "../session.js";
+import { hasExpiredToken } from "../session.js";
 import { AccountPage } from "./account-page.js";
 import { OrderPage } from "./order-page.js";
 import { OutboxPage } from "./outbox-page.js";
+import { PhotoFailures } from "./photo.js";
 
 const CONNECTION_LABELS: Record<SyncStatus["state"], string> = {
   connecting: "Connecting",
@@ -19,7 +21,7 @@ const CONNECTION_LABELS: Record<SyncStatus["state"], string> = {
 };
 
 /** The routes are `#/accounts/ID`, `#/accounts/ID/order` and `#/outbox`. */
-export function App() {
+export function App({ onSignOut }: { onSignOut: () => void }) {
   const status = useAutoSync();
   const accounts = useLiveQuery(listAccounts);
   const drafts = useOrphanedDrafts(accounts);
@@ -29,7 +31,7 @@ export function App() {
   const AccountContent = subpage === "order" ? OrderPage : AccountPage;
   return (
     <div class={section ? "app has-page" : "app"}>
-      <TopBar status={status} draftCount={drafts.length} />
+      <TopBar status={status} draftCount={drafts.length} onSignOut={onSignOut} />
       <AccountList accounts={accounts} selected={account} />
       {/* A new element for each route resets the scroll position. */}
       <main key={[section, accountId, subpage].join("/")}>
@@ -60,12 +62,14 @@ function useStartAccount(accounts: Account[]): Account | undefined {
   return account;
 }
 
-function TopBar({ status, draftCount }: { status: SyncStatus; draftCount: number }) {
+function TopBar(props: { status: SyncStatus; draftCount: number; onSignOut: () => void }) {
+  const { status, draftCount, onSignOut } = props;
   const session = useSession();
   const { pending, photos, failures, notices } = useOutbox();
+  const photoSaves = listPhotoSaves(session.repName);
   const attentionCount = failures.length + draftCount;
   const isAllCommitted =
-    pending.length + photos.length + attentionCount === 0 &&
+    pending.length + photos.length + photoSaves.length + attentionCount === 0 &&
     notices.every(({ state }) => state === "committed");
   const confirmSignOut = () => {
     const question =
@@ -76,7 +80,7 @@ function TopBar({ status, draftCount }: { status: SyncStatus; draftCount: number
     ]).size;
     const unsentText = `\n\n${unsentCount} saved on this tablet will reach the office only after that.`;
     if (confirm(question + (unsentCount > 0 ? unsentText : ""))) {
-      void signOut(session);
+      onSignOut();
     }
   };
   return (
@@ -98,6 +102,9 @@ function TopBar({ status, draftCount }: { status: SyncStatus; draftCount: number
             {photos.length} {photos.length === 1 ? "photo" : "photos"} to send
           </span>
         )}
+        {photoSaves.some(({ failure }) => failure === undefined) && (
+          <span class="badge saved">Saving a photo</span>
+        )}
         {notices.length > 0 && (
           <span class="badge saved">
             {notices.length} {notices.length === 1 ? "notice" : "notices"}
@@ -108,6 +115,7 @@ function TopBar({ status, draftCount }: { status: SyncStatus; draftCount: number
       <span class="rep-name">{session.repName}</span>
       <button onClick={confirmSignOut}>Sign out</button>
       {status.state === "failed" && <SyncFailure error={status.error} />}
+      <PhotoFailures />
     </header>
   );
 }

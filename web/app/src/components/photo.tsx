@@ -2,19 +2,24 @@ import { NomadtreeError, type Attachment } from "@nomadtree/sdk";
 import { useEffect, useState } from "preact/hooks";
 import { formatError } from "../../../site-support/errors.js";
 import { useObjectUrl } from "../../../site-support/object-url.js";
-import { useOutbox, useSave, useSession } from "../hooks.js";
-import { addPhoto, type Account } from "../sales.js";
+import { useOutbox, useSession } from "../hooks.js";
+import { listPhotoSaves, savePhoto } from "../photo-saves.js";
+import type { Account } from "../sales.js";
+import { useStorageChanges, writeStoredState } from "../stored-state.js";
 import { ErrorMessage } from "./controls.js";
 
 /** Opens the camera of a tablet. The photo is saved at once, as a visit note of its own. */
 export function PhotoButton({ account }: { account: Account }) {
-  const { device, repName } = useSession();
-  const { save, error } = useSave();
-  const savePhoto = async (input: HTMLInputElement) => {
-    const content = await input.files?.[0]?.arrayBuffer();
+  const session = useSession();
+  const [error, setError] = useState<string>();
+  const saveSelection = (input: HTMLInputElement) => {
+    const file = input.files?.[0];
     input.value = "";
-    if (content) {
-      await device.transact((tx) => addPhoto(tx, account.id, new Uint8Array(content), repName));
+    setError(undefined);
+    if (file) {
+      savePhoto(session, account, file).catch((failure: unknown) =>
+        setError(`Nothing was saved: ${formatError(failure)}`),
+      );
     }
   };
   return (
@@ -25,11 +30,26 @@ export function PhotoButton({ account }: { account: Account }) {
           type="file"
           accept="image/*"
           capture="environment"
-          onChange={({ currentTarget }) => save(() => savePhoto(currentTarget))}
+          onChange={({ currentTarget }) => saveSelection(currentTarget)}
         />
       </label>
       <ErrorMessage text={error} />
     </>
+  );
+}
+
+/** Shows each photo that was not saved, until the rep acknowledges it. */
+export function PhotoFailures() {
+  const { repName } = useSession();
+  useStorageChanges();
+  return listPhotoSaves(repName).map(
+    ({ name, accountTitle, failure }) =>
+      failure !== undefined && (
+        <p key={name} class="error" role="alert">
+          A photo for {accountTitle} {failure}{" "}
+          <button onClick={() => writeStoredState(repName, name, undefined)}>OK</button>
+        </p>
+      ),
   );
 }
 

@@ -1,0 +1,109 @@
+/** Photos and a sign-out on a tablet whose storage is full or fails. */
+import { randomBytes } from "node:crypto";
+import { afterAll, beforeAll, expect, test } from "vitest";
+import { startDemo, type Demo } from "../../test-support/demo.js";
+import { Rep } from "./rep.js";
+
+let demo: Demo;
+
+beforeAll(async () => {
+  demo = await startDemo();
+});
+
+afterAll(() => demo.stop());
+
+async function openOfflineRep(quotaSize?: number): Promise<Rep> {
+  const url = /ana: (http\S+)/.exec(demo.output)?.[1] ?? "";
+  const rep = await Rep.open(url, quotaSize);
+  await rep.openAccount("Café Solstice");
+  await rep.setOnline(false);
+  return rep;
+}
+
+function takePhoto(rep: Rep, byteCount: number): Promise<void> {
+  const file = { name: "photo.jpg", mimeType: "image/jpeg", buffer: randomBytes(byteCount) };
+  return rep.page.getByLabel("Take photo").setInputFiles(file);
+}
+
+/** Makes each save wait for the event "resume". */
+function suspendSaves(rep: Rep): Promise<void> {
+  return rep.page.evaluate(async () => {
+    await new Promise<void>((resolve) => {
+      void navigator.locks.request("nomadtree/ana/state", () => {
+        resolve();
+        return new Promise((resume) => addEventListener("resume", resume));
+      });
+    });
+  });
+}
+
+function resumeSaves(rep: Rep): Promise<unknown> {
+  return rep.page.evaluate(() => dispatchEvent(new Event("resume")));
+}
+
+test("a sign-out erases the accounts although photos fill the storage, and keeps those", async () => {
+  const rep = await openOfflineRep(18_000_000);
+  await takePhoto(rep, 9_000_000);
+  await rep.waitForTopBar("1 photo to send");
+
+  await rep.signOut();
+
+  expect(await rep.page.getByRole("alert").count()).toBe(0);
+  await rep.page
+    .getByLabel("Sign-in link or token")
+    .fill(/ana: (http\S+)/.exec(demo.output)?.[1] ?? "");
+  await rep.pressButton("Sign in");
+  await rep.waitForTopBar("1 photo to send");
+  expect(await rep.page.getByRole("navigation").innerText()).not.toContain("Café Solstice");
+  await rep.setOnline(true);
+  await rep.waitForTopBar("All committed");
+});
+
+test("a sign-out that cannot erase the accounts hides them, and says so", async () => {
+  const rep = await openOfflineRep();
+  await rep.page.evaluate(() => {
+    indexedDB.deleteDatabase = () => {
+      throw new Error("the disk has failed");
+    };
+  });
+
+  await rep.signOut();
+
+  expect(await rep.page.getByRole("alert").innerText()).toMatch(/may still be.*disk has failed/);
+  expect(await rep.page.locator("body").innerText()).not.toContain("Café Solstice");
+});
+
+test("a photo that does not fit is reported after the rep has left its page", async () => {
+  const rep = await openOfflineRep(12_000_000);
+  await suspendSaves(rep);
+  await takePhoto(rep, 8_000_000);
+  await rep.openOutbox();
+
+  await resumeSaves(rep);
+
+  await rep.page.getByText(/A photo for Café Solstice was not saved.*quota/).waitFor();
+  await rep.pressButton("OK");
+  await rep.waitForTopBar("All committed");
+});
+
+test("a photo that is taken during the save of another is saved too", async () => {
+  const rep = await openOfflineRep();
+  await suspendSaves(rep);
+  await takePhoto(rep, 1000);
+  await takePhoto(rep, 2000);
+
+  await resumeSaves(rep);
+
+  await rep.waitForTopBar("2 photos to send");
+});
+
+test("a photo whose save a reload has interrupted is reported", async () => {
+  const rep = await openOfflineRep();
+  await suspendSaves(rep);
+  await takePhoto(rep, 1000);
+  await rep.waitForTopBar("Saving a photo");
+
+  await rep.page.reload();
+
+  await rep.page.getByText("A photo for Café Solstice may not be saved").waitFor();
+});
