@@ -1,14 +1,25 @@
 /** The entry point `@nomadtree/sdk/browser`: a storage in IndexedDB. */
 import type { Sqlite3Static } from "@sqlite.org/sqlite-wasm";
 import { NomadtreeError } from "./model/errors.js";
+import { isContentKey } from "./store/attachment-records.js";
 import { isChromium } from "./store/browser/engine.js";
 import { IndexedDbCache } from "./store/browser/indexed-db-cache.js";
 import { readBlob } from "./store/browser/page-segment.js";
 import { PagedReplicaFiles } from "./store/browser/paged-replica-files.js";
 import { RecordDatabase } from "./store/browser/record-database.js";
+import { RecordErasure } from "./store/browser/record-erasure.js";
 import { isOutOfSpace, RESERVE_NAME, SpaceReserve } from "./store/space-reserve.js";
 import type { ReplicaFiles } from "./store/sqlite/replica-files.js";
-import type { Batch, Cache, Precondition, Storage, WriteOptions } from "./store/storage.js";
+import { callStorage, isUnreadable } from "./store/storage-errors.js";
+import {
+  STATE_LOCK,
+  type Batch,
+  type Cache,
+  type Precondition,
+  type Storage,
+  type StoredRecord,
+  type WriteOptions,
+} from "./store/storage.js";
 import { runWithTabLock } from "./sync/tab-lock.js";
 
 /** A smaller aborted write leaves far less in Chromium's log than one block of the reserve. */
@@ -35,6 +46,7 @@ export class IndexedDbStorage implements Storage {
   readonly #channel: BroadcastChannel;
   readonly #reserve: SpaceReserve;
   readonly #records: RecordDatabase;
+  readonly #erasure: RecordErasure;
 
   private constructor(
     name: string,
@@ -44,6 +56,7 @@ export class IndexedDbStorage implements Storage {
     this.#channel = new BroadcastChannel(this.#name);
     this.#records = new RecordDatabase(this.#name);
     this.#reserve = new SpaceReserve(this.#createCache(RESERVE_NAME), 1);
+    this.#erasure = new RecordErasure(this.#records, (write) => this.#reserve.runWrite(write));
   }
 
   /** Opens or creates the storage called `name`. */
@@ -58,7 +71,16 @@ export class IndexedDbStorage implements Storage {
       checkBlobReads(name);
     }
     const storage = new IndexedDbStorage(name, options.sqlite as Sqlite3Static | undefined);
-    await storage.#records.connect();
+    try {
+      await callStorage("open", () => storage.#reserve.runWrite(() => storage.#records.connect()));
+    } catch (error) {
+      await storage.close();
+      throw error;
+    }
+    if (await storage.hasPendingErasure()) {
+      // The next open repeats it after a failure.
+      await storage.runLocked(STATE_LOCK, () => storage.eraseDeleted()).catch(() => undefined);
+    }
     await storage.#reserve.tryRefill();
     return storage;
   }
@@ -77,11 +99,23 @@ export class IndexedDbStorage implements Storage {
   }
 
   async read(key: string): Promise<Uint8Array | undefined> {
-    return (await this.#records.readRange(IDBKeyRange.only(key)))[0];
+    return (await this.readRange(key, `${key}\0`))[0];
   }
 
-  readRange(firstKey: string, endKey: string, maxCount?: number): Promise<Uint8Array[]> {
-    return this.#records.readRange(IDBKeyRange.bound(firstKey, endKey, false, true), maxCount);
+  /**
+   * An unreadable record counts as absent from then on, and `readReplacedRecords` reads it again.
+   * The content of an attachment stays in place, because no write replaces that.
+   */
+  async readRange(firstKey: string, endKey: string, maxCount?: number): Promise<Uint8Array[]> {
+    try {
+      return await this.#records.readRange(firstKey, endKey, maxCount);
+    } catch (error) {
+      if (!isUnreadable(error) || isContentKey(firstKey)) {
+        throw error;
+      }
+      await this.#reserve.runWrite(() => this.#records.retainUnreadable(firstKey, endKey));
+      return this.#records.readRange(firstKey, endKey, maxCount);
+    }
   }
 
   write(batch: Batch, precondition: Precondition, options?: WriteOptions): Promise<void> {
@@ -115,13 +149,22 @@ export class IndexedDbStorage implements Storage {
     );
   }
 
-  /** The records had the key of the replica's pages. */
-  async eraseDeleted(): Promise<void> {
-    await this.tryPurgeFiles();
+  readReplacedRecords(): Promise<StoredRecord[]> {
+    return this.#erasure.readRetained();
   }
 
-  tryPurgeFiles(): Promise<boolean> {
-    return this.#records.tryReplaceKey((write) => this.#reserve.runWrite(write));
+  /** The records had the key of the replica's pages. */
+  async eraseDeleted(isForced = false): Promise<void> {
+    await this.#erasure.tryReplaceKey(isForced);
+  }
+
+  async tryPurgeFiles(keyPrefix = ""): Promise<boolean> {
+    const hasDeletedAll = await this.#erasure.tryDeleteRetained(keyPrefix);
+    return (await this.#erasure.tryReplaceKey()) && hasDeletedAll;
+  }
+
+  async hasPendingErasure(): Promise<boolean> {
+    return (await this.#records.findHeader())?.isErasurePending ?? false;
   }
 
   #runDownload(write: () => Promise<void>): Promise<void> {

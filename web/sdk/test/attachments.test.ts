@@ -143,6 +143,57 @@ test("a lost index is rebuilt, and damaged content is reported without stopping 
   await expectContent(office, attachment);
 });
 
+test("an attachment that is lost together with the index is listed as damaged", async () => {
+  const { acme, openRep } = await createTree();
+  const storage = new MemoryStorage();
+  const first = await openRep({}, storage);
+  await commitTransaction(first, (tx) => tx.attach(acme, "photo", randomBytes(100)));
+  await first.close();
+  for (const key of [...storage.records.keys()].filter((each) => each.startsWith("attachment/"))) {
+    storage.records.delete(key);
+  }
+
+  const rep = await openRep({}, storage);
+
+  expect(await rep.uploadAttachments(OPTIONS)).toMatchObject({ pendingCount: 1 });
+  expect(rep.getPendingAttachments()).toMatchObject([{ isDamaged: true }]);
+});
+
+test("an attachment that the server rejects stops no other", async () => {
+  const { office, acme, openRep } = await createTree();
+  const fetch = interceptUploads((byteCount, send) =>
+    byteCount > 4000 && byteCount < 4500
+      ? Promise.resolve(new Response("", { status: 413 }))
+      : send(),
+  );
+  const rep = await openRep({ fetch });
+  const attachment = await commitTransaction(rep, (tx) => {
+    tx.attach(acme, "signature", randomBytes(4000));
+    return tx.attach(acme, "photo", PHOTO);
+  });
+
+  await expect(rep.uploadAttachments(OPTIONS)).rejects.toMatchObject({ code: "LIMIT_EXCEEDED" });
+
+  await expectContent(office, attachment);
+});
+
+test("automatic sync uploads an attachment although each download fails", async () => {
+  const { office, acme, openRep } = await createTree();
+  const storage = new MemoryStorage();
+  const rep = await openRep({}, storage);
+  const write = storage.write.bind(storage);
+  storage.write = (batch, ...rest) =>
+    [...batch.keys()].some((key) => key.startsWith("chunk/"))
+      ? Promise.reject(new Error("no space left on device"))
+      : write(batch, ...rest);
+  const { result: attachment } = await rep.transact((tx) => tx.attach(acme, "photo", PHOTO));
+
+  onTestFinished(rep.startAutoSync());
+
+  await expect.poll(() => rep.getPendingAttachments()).toEqual([]);
+  await expectContent(office, attachment);
+});
+
 test("an erasure removes the content from the store's files", async () => {
   const cluster = await startOwnCluster("--nodes", "1");
   const runJsonCommand = async (...options: string[]) =>
@@ -150,20 +201,35 @@ test("an erasure removes the content from the store's files", async () => {
       id: string;
       pending: { copy: string }[];
     };
-  const { acme, openRep } = await createTree(cluster);
+  const { office, acme, bolt, openRep } = await createTree(cluster);
   const directory = await createDirectory();
   const rep = await openRep({}, await DirectoryStorage.open(directory));
   const secrets = [createSecret(), createSecret(), createSecret()] as const;
+  const dismissedSecrets = { photo: createSecret(), receipt: createSecret() };
   const attach = (field: string, secret: string) =>
     rep.transact((tx) => tx.attach(acme, field, Buffer.from(secret)));
   const { result: stored } = await attach("photo", secrets[0]);
   await attach("signature", secrets[1]);
-  await syncDevice(rep);
+  // Only the server knows whether an erasure covers the value of resolved work.
+  const refused = await rep.transact((tx) => {
+    tx.set(bolt, "phone", "2");
+    Object.entries(dismissedSecrets).forEach(([field, text]) =>
+      tx.attach(acme, field, Buffer.from(text)),
+    );
+  });
+  await commitTransaction(office, (tx) => tx.set(bolt, "phone", "3"));
+  expect(await syncDevice(rep)).toEqual(["committed", "committed", "refused"]);
   await rep.uploadAttachments(OPTIONS);
+  await rep.dismiss(refused.id);
+  await syncDevice(rep);
   await attach("photo", secrets[2]);
   const listHasCopy = () =>
-    Promise.all(secrets.map(async (text) => (await listFilesWithText(directory, text)).length > 0));
-  expect(await listHasCopy()).toEqual([true, true, true]);
+    Promise.all(
+      [...secrets, ...Object.values(dismissedSecrets)].map(
+        async (text) => (await listFilesWithText(directory, text)).length > 0,
+      ),
+    );
+  expect(await listHasCopy()).toEqual(Array(5).fill(true));
 
   const { id } = await runJsonCommand("erase", acme, "--fields", "photo", "--reason", "GDPR-1");
   await expect
@@ -171,7 +237,7 @@ test("an erasure removes the content from the store's files", async () => {
     .not.toMatch(/history|attachments/);
   await syncDevice(rep);
 
-  expect(await listHasCopy()).toEqual([false, true, false]);
+  expect(await listHasCopy()).toEqual([false, true, false, false, true]);
   expect(rep.getPendingAttachments()).toEqual([]);
   await expect(rep.readAttachment(stored)).rejects.toMatchObject({ code: "NOT_FOUND" });
 });

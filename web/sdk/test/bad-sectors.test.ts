@@ -16,6 +16,7 @@ import {
   writeValue,
 } from "./failing-disk.js";
 import {
+  commitTransaction,
   createTree,
   listNodes,
   openDevice,
@@ -60,6 +61,31 @@ test("loses only the record in a bad sector, and keeps that page until it is for
   expect(await device.hasPendingErasure()).toBe(false);
   healDisk();
   expect(await listFilesWithText(directory, "longlong")).toEqual([]);
+});
+
+test.for(["an open", "an erasure"])("keeps a photo in a bad sector through %s", async (event) => {
+  const { office, openRep, acme } = await createTree();
+  const directory = await createDirectory();
+  const reopenDevice = async () => openDevice({}, await DirectoryStorage.open(directory));
+  const content = Buffer.from("jpeg".repeat(5000));
+  let rep = await openRep({}, await DirectoryStorage.open(directory));
+  const photo = await commitTransaction(rep, (tx) => tx.attach(acme, "photo", content));
+  await rep.close();
+  await failPageWithText(directory, "jpegjpeg");
+  rep = await reopenDevice();
+  await rep.uploadAttachments();
+  expect(rep.getPendingAttachments()).toMatchObject([{ isDamaged: true }]);
+  if (event === "an erasure") {
+    await rep.resetCache();
+  }
+  await rep.close();
+  healDisk();
+
+  rep = await reopenDevice();
+
+  expect(await rep.uploadAttachments({ timeoutMillis: 200_000 })).toMatchObject({ storedCount: 1 });
+  expect(content.equals(await office.readAttachment(photo))).toBe(true);
+  expect(await rep.hasPendingErasure()).toBe(false);
 });
 
 test("keeps each entry through an erasure, whichever page of the database fails", async () => {

@@ -70,8 +70,14 @@ test("after an erasure, no file has a value or the key that has encrypted it", a
   expect(await sync()).toEqual(["refused"]);
   await setPhone(late);
   const seeds = await (await openPage()).evaluate((name) => sdk.listKeySeeds(name), path);
-  const formerKeys = seeds.map((seed) => Buffer.from(seed));
-  expect(new Set((await listCopies(formerKeys)).map(({ length }) => length))).toEqual(new Set([2]));
+  const formerSeeds = seeds.map((seed) => Buffer.from(seed));
+  expect(new Set((await listCopies(formerSeeds)).map(({ length }) => length))).toEqual(
+    new Set([2]),
+  );
+  const keys = await (await openPage()).evaluate(() => sdk.readKeyFiles());
+  const digests = keys.map((key) => Buffer.from(key));
+  expect((await listCopies(digests)).flat()).toHaveLength(1);
+  const formerKeys = [...formerSeeds, ...digests];
 
   const { id } = await runJsonCommand("erase", acme, "--fields", "phone", "--reason", "GDPR-1");
   await expect
@@ -174,6 +180,23 @@ test("an erasure waits for a migrated store until its site data is cleared", asy
   expect((await listCopies([secret])).flat()).toEqual([]);
 });
 
+test("a store of SDK 0.4.0 can have been migrated, so it reports an unerasable copy", async () => {
+  const page = await (await launchProfile()).openPage();
+
+  const results = await page.evaluate(async () => {
+    const purgeStore = async () => {
+      const storage = await sdk.IndexedDbStorage.open("earlier");
+      await storage.tryPurgeFiles().finally(() => storage.close());
+      return storage.hasUnerasableCopy;
+    };
+    const hasNewStoreCopy = await purgeStore();
+    await sdk.writeEarlierHeader("earlier");
+    return [hasNewStoreCopy, await purgeStore(), await purgeStore()];
+  });
+
+  expect(results).toEqual([false, true, true]);
+});
+
 test.for([0, 300])("erases the earlier database after %i more records", async (recordCount) => {
   const { openPage, listCopies } = await launchProfile();
   const page = await openPage();
@@ -245,6 +268,15 @@ test("uses an earlier store whose copy exceeds the quota, and migrates it later"
 
   const countRecords = () => storage.evaluate(async (s) => (await s.readRange("a", "~")).length);
   expect(await countRecords()).toBe(Object.keys(records).length);
+  // Each attempt of the migration raises the version.
+  const readVersion = () =>
+    page.evaluate(
+      async () =>
+        (await indexedDB.databases()).find(({ name }) => name === "nomadtree/full")?.version,
+    );
+  const version = await readVersion();
+  await page.evaluate(async () => (await sdk.IndexedDbStorage.open("full")).close());
+  expect(await readVersion()).toBe(version);
   expect(await storage.evaluate((opened) => opened.tryPurgeFiles())).toBe(false);
   await devTools.send("Storage.overrideQuotaForOrigin", { origin });
   await page.evaluate(() => sdk.deleteFiller());
@@ -268,6 +300,7 @@ test.for([
       });
       await earlier.close();
       await sdk.deleteKeyCopies(lostCopies);
+      await sdk.deleteKeyFiles();
       const { device } = await sdk.openTab(...tabParameters);
       return device.getPendingTransactions().map(({ metadata }) => metadata.label);
     },

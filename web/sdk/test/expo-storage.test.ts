@@ -5,17 +5,17 @@ import { join } from "node:path";
 import { expect, onTestFinished, test, vi } from "vitest";
 import { ExpoStorage, type ExpoModules } from "../src/react-native.js";
 import { NodeSqlite } from "../src/store/node/node-sqlite.js";
-import type { SqliteError } from "../src/store/sqlite/sql-database.js";
+import { ResultCode, SqliteError } from "../src/store/sqlite/sql-database.js";
 import { commitTransaction, createTree, openDevice, readField, syncDevice } from "./fixtures.js";
 import { createDirectory, createSecret, listFilesWithText } from "./store-files.js";
 
-/** Expo's errors have only the primary code, in their text. */
-function callSqlite<T>(call: () => T): T {
+/** In expo-sqlite 59, `execSync` throws SQLite's bare message. Other errors have the primary code. */
+function callSqlite<T>(call: () => T, hasCode = true): T {
   try {
     return call();
   } catch (cause) {
     const { resultCode, message } = cause as SqliteError;
-    throw new Error(`Error code ${resultCode & 0xff}: ${message}`, { cause });
+    throw new Error(hasCode ? `Error code ${resultCode & 0xff}: ${message}` : message, { cause });
   }
 }
 
@@ -30,10 +30,6 @@ class Entry {
     return fs.existsSync(this.uri);
   }
 
-  get size(): number {
-    return fs.statSync(this.uri).size;
-  }
-
   create = () => void fs.mkdirSync(this.uri, { recursive: true });
   list = () => fs.readdirSync(this.uri).map((name) => ({ name }));
   delete = () => fs.rmSync(this.uri, { recursive: true });
@@ -43,10 +39,12 @@ class Entry {
   open() {
     const content = fs.readFileSync(this.uri);
     return {
+      size: content.length,
       offset: 0,
       readBytes(length: number) {
         return Promise.resolve(content.subarray(this.offset, this.offset + length));
       },
+      writeBytes: () => Promise.reject(new Error("no test overwrites a page")),
       close: () => undefined,
     };
   }
@@ -65,7 +63,7 @@ async function createSetup() {
   const openDatabaseSync: ExpoModules["sqlite"]["openDatabaseSync"] = (name, _, directory) => {
     const database = callSqlite(() => new NodeSqlite(join(directory, name)));
     return {
-      execSync: (sql) => callSqlite(() => database.execute(sql)),
+      execSync: (sql) => callSqlite(() => database.execute(sql), false),
       prepareSync: (sql) => ({
         executeForRawResultSync: (parameters) => {
           const rows = callSqlite(() => database.query(sql, ...parameters));
@@ -111,6 +109,51 @@ test.for<[string, (file: string) => Promise<void>]>([
   const { rep, openStorage, directory } = await createSetup();
   await rep.close();
   await damageFile(join(directory, "device.sqlite"));
+
+  const restarted = await openDevice({}, await openStorage());
+
+  expect(await syncDevice(restarted)).toEqual(["committed"]);
+});
+
+/** Makes the next `count` calls of `execSync` whose statements have `text` fail. */
+function failStatements(text: string, error: SqliteError, count: number): void {
+  const execute = Reflect.get(NodeSqlite.prototype, "execute");
+  const spy = vi.spyOn(NodeSqlite.prototype, "execute");
+  onTestFinished(() => spy.mockRestore());
+  spy.mockImplementation(function (this: NodeSqlite, sql) {
+    if (sql.includes(text) && count-- > 0) {
+      throw error;
+    }
+    execute.call(this, sql);
+  });
+}
+
+test("releases its reserve if a commit finds the disk full", async () => {
+  const { rep, acme } = await createSetup();
+  failStatements("COMMIT", new SqliteError("database or disk is full", ResultCode.FULL), 1);
+
+  await rep.transact((tx) => tx.add(acme, "total", 1));
+
+  expect(await syncDevice(rep)).toEqual(["committed", "committed"]);
+});
+
+test.for(["disk I/O error", "out of memory"])("starts no repair after '%s'", async (message) => {
+  const { rep, openStorage, directory } = await createSetup();
+  await rep.close();
+  const getInode = () => fs.statSync(join(directory, "device.sqlite")).ino;
+  const formerInode = getInode();
+  failStatements("PERSIST", new SqliteError(message, ResultCode.IOERR), 2);
+
+  await expect(openStorage()).rejects.toThrow(message);
+
+  expect(getInode()).toBe(formerInode);
+});
+
+test("completes a repair that a kill has interrupted after the original was renamed", async () => {
+  const { rep, openStorage, directory } = await createSetup();
+  await rep.close();
+  fs.copyFileSync(join(directory, "device.sqlite"), join(directory, "new.sqlite"));
+  await rename(join(directory, "device.sqlite"), join(directory, "device.sqlite.damaged"));
 
   const restarted = await openDevice({}, await openStorage());
 

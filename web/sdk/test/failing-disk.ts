@@ -12,8 +12,8 @@ export const PAGE_BYTES = 4096;
 const IO_ERROR = Object.assign(new Error("i/o error"), { code: "EIO" });
 
 /**
- * Under any name of the file at `path`, `readFile` fails or stops early, SQLite's queries fail, and
- * so does each page that `isBad`.
+ * Under any name of the file at `path`, `readFile` fails or stops early. SQLite's queries and
+ * the reads of several pages fail, and so does each page that `isBad`.
  */
 export async function failPages(
   path: string,
@@ -38,7 +38,7 @@ export async function failPages(
     const read = file.read.bind(file);
     if (isFailing(name as string)) {
       file.read = ((buffer: Buffer, offset: number, length: number, position: number) =>
-        isBad(position / PAGE_BYTES)
+        length > PAGE_BYTES || isBad(position / PAGE_BYTES)
           ? Promise.reject(IO_ERROR)
           : read(buffer, offset, length, position)) as typeof read;
     }

@@ -57,6 +57,14 @@ export async function writePlainRecords(storeName: string, records: Record<strin
   }
 }
 
+/** Gives a store the header that SDK 0.4.0 wrote, which has only the ID of the key. */
+export async function writeEarlierHeader(storeName: string): Promise<void> {
+  const database = await openDB(`nomadtree-records/nomadtree/${storeName}`);
+  const { keyId } = (await database.get("records", 0)) as { keyId: string };
+  await database.put("records", { keyId }, 0);
+  database.close();
+}
+
 /** Keeps a cursor open in another database of the origin, until the browser closes that. */
 export async function holdCursor(): Promise<void> {
   const database = await openDB("app", 1, {
@@ -93,6 +101,26 @@ export async function deleteKeyCopies(copyNames: string[]): Promise<void> {
       await Promise.all(copyNames.map((copyName) => database.delete("values", copyName)));
       database.close();
     }
+  }
+}
+
+/** Returns the copies of all keys outside IndexedDB. */
+export async function readKeyFiles(): Promise<number[][]> {
+  const keys = [];
+  for await (const directory of (await navigator.storage.getDirectory()).values()) {
+    for await (const handle of (directory as FileSystemDirectoryHandle).values()) {
+      const file = await (handle as FileSystemFileHandle).getFile();
+      keys.push([...new Uint8Array(await file.arrayBuffer())]);
+    }
+  }
+  return keys;
+}
+
+/** Deletes the copies of all keys outside IndexedDB. */
+export async function deleteKeyFiles(): Promise<void> {
+  const root = await navigator.storage.getDirectory();
+  for await (const name of root.keys()) {
+    await root.removeEntry(name, { recursive: true });
   }
 }
 

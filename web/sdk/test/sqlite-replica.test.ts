@@ -2,12 +2,15 @@
 import { cpSync } from "node:fs";
 import { readdir, readFile, stat, writeFile } from "node:fs/promises";
 import { join } from "node:path";
-import { expect, test, vi } from "vitest";
+import { create, toBinary } from "@bufbuild/protobuf";
+import { hexToBytes } from "@noble/hashes/utils.js";
+import { assert, expect, test, vi } from "vitest";
+import { ChangesSchema } from "../src/generated/nomadtree/v1/tree_pb.js";
 import type { Device, NodeId } from "../src/index.js";
 import { DirectoryStorage } from "../src/node.js";
 import { DeviceStore } from "../src/store/device-store.js";
 import { MemoryReplica } from "../src/store/memory-replica.js";
-import { commitDownload, rewriteReplica } from "../src/store/replica-store.js";
+import { commitDownload, loadReplica, rewriteReplica } from "../src/store/replica-store.js";
 import { NodeTable } from "../src/store/sqlite/node-table.js";
 import { cutReply, FaultyLink } from "./faulty-link.js";
 import {
@@ -19,7 +22,12 @@ import {
   readField,
   syncDevice,
 } from "./fixtures.js";
-import { createDirectory, createSecret, listFilesWithText } from "./store-files.js";
+import {
+  createDirectory,
+  createReleaseStore,
+  createSecret,
+  listFilesWithText,
+} from "./store-files.js";
 
 async function createSetup() {
   const tree = await createTree();
@@ -44,6 +52,33 @@ function recordKills(storage: DirectoryStorage, directory: string): string[] {
   storage.write = (...parameters) => copyFiles().then(() => write(...parameters).then(copyFiles));
   return copies;
 }
+
+test("reads and updates the replica of release 0.4.0 in place", async () => {
+  const directory = await createReleaseStore("0.4.0");
+  const device = await openDevice({ token: "" }, await DirectoryStorage.open(directory));
+  const acme = device.read((reader) => reader.getNode("/acme"));
+  expect(listNodes(device, "/acme").map(({ name }) => name)).toEqual(["acme", "contact"]);
+  expect(readField(device, "/acme", "total")).toBe("11");
+  await device.transact((tx) => tx.add(tx.resolve("/acme"), "total", 100));
+  await device.close();
+
+  const storage = await DirectoryStorage.open(directory);
+  const store = await DeviceStore.load(storage, "");
+  const loaded = (await loadReplica(store, new MemoryReplica(), undefined)).apply();
+  assert(typeof loaded !== "string");
+  const [contact] = loaded.replica.getChildren(acme.id);
+  const changes = create(ChangesSchema, { removed: [hexToBytes(contact?.id ?? "")] });
+  const bytes = toBinary(ChangesSchema, changes);
+  // A zstd frame with one uncompressed block.
+  const header = [0x28, 0xb5, 0x2f, 0xfd, 0x20, bytes.length, (bytes.length << 3) | 1, 0, 0];
+  const content = Uint8Array.of(...header, ...bytes);
+  await commitDownload(store, loaded.replica, [content], {}, (replica) => replica.close?.());
+  await storage.close();
+
+  const restarted = await openDevice({ token: "" }, await DirectoryStorage.open(directory));
+  expect(listNodes(restarted, "/acme")).toHaveLength(1);
+  expect(readField(restarted, "/acme", "total")).toBe("111");
+});
 
 test("follows renames, moves and deletes, and reads no node when it opens", async () => {
   const { office, rep, reopenRep, path, top, acme, bolt } = await createSetup();

@@ -26,14 +26,26 @@ export function createSecret(): string {
   return String.fromCharCode(...Array.from({ length: 24 }, () => randomInt(0x21, 0x7f)));
 }
 
+/**
+ * A running browser moves values between files, and deletes directories. A search that meets that
+ * starts again, because it can have missed a value.
+ */
 export async function listFilesWithText(
   directory: string,
   text: string | Buffer,
 ): Promise<string[]> {
-  const files = (await readdir(directory, { recursive: true })).map((name) =>
-    join(directory, name),
-  );
-  // Subdirectories, and files that were deleted meanwhile, have no content.
-  const contents = await Promise.all(files.map((file) => readFile(file).catch(() => undefined)));
-  return files.filter((_, index) => contents[index]?.includes(text));
+  try {
+    const entries = await readdir(directory, { recursive: true, withFileTypes: true });
+    const files = entries
+      .filter((entry) => entry.isFile())
+      .map(({ parentPath, name }) => join(parentPath, name));
+    const contents = await Promise.all(files.map((file) => readFile(file)));
+    return files.filter((_, index) => contents[index]?.includes(text));
+  } catch (error) {
+    const { code, path } = error as NodeJS.ErrnoException;
+    if (code !== "ENOENT" || path === directory) {
+      throw error;
+    }
+    return listFilesWithText(directory, text);
+  }
 }

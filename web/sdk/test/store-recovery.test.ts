@@ -1,10 +1,12 @@
 /** A store in a directory, on a full disk and with damaged files. */
 import { spawnSync } from "node:child_process";
-import { appendFile, readFile, rm, statfs, writeFile } from "node:fs/promises";
+import { randomBytes } from "node:crypto";
+import { appendFile, readdir, readFile, rm, statfs, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { expect, onTestFinished, test, vi, type TestContext } from "vitest";
 import { DirectoryStorage } from "../src/node.js";
-import { ignoreStoreFailure } from "../src/store/device-store.js";
+import { Outbox } from "../src/state/outbox.js";
+import { DeviceStore, ignoreStoreFailure } from "../src/store/device-store.js";
 import { NativeReplicaFiles } from "../src/store/sqlite/native-replica-files.js";
 import { ResultCode, SqliteError } from "../src/store/sqlite/sql-database.js";
 import {
@@ -19,17 +21,18 @@ import {
 import { LevelStorage } from "./level-storage.js";
 import { createDirectory, createSecret, listFilesWithText } from "./store-files.js";
 
-async function mountDisk({ skip }: TestContext) {
+async function mountDisk({ skip }: TestContext, mebibytes = 8) {
   const disk = await createDirectory();
-  const { status } = spawnSync("mount", ["-t", "tmpfs", "-o", "size=8m", "tmpfs", disk]);
+  const { status } = spawnSync("mount", ["-t", "tmpfs", "-o", `size=${mebibytes}m`, "tmpfs", disk]);
   skip(status !== 0, "mounting a tmpfs needs root");
   onTestFinished(() => void spawnSync("umount", ["--lazy", disk]));
   const filler = join(disk, "filler");
   return {
+    directory: join(disk, "tablet"),
     openStorage: () => DirectoryStorage.open(join(disk, "tablet")),
     openLevelStorage: () => LevelStorage.open(join(disk, "tablet")),
     getFreeBytes: () => statfs(disk).then(({ bavail, bsize }) => bavail * bsize),
-    fill: () => expect(appendFile(filler, Buffer.alloc(8 << 20))).rejects.toThrow(/ENOSPC/),
+    fill: () => expect(appendFile(filler, Buffer.alloc(mebibytes << 20))).rejects.toThrow(/ENOSPC/),
     deleteFiller: () => rm(filler),
   };
 }
@@ -112,6 +115,77 @@ test("opens and uploads all orders after saves have exhausted the reserve", asyn
   expect(reopened.getRefusals()).toEqual([]);
 });
 
+test("an attachment never takes the reserve", async (context) => {
+  const disk = await mountDisk(context);
+  const { openRep, acme } = await createTree();
+  const rep = await openRep({}, await disk.openStorage());
+  await disk.fill();
+
+  const saving = rep.transact((tx) => tx.attach(acme, "photo", randomBytes(300_000)));
+
+  await expect(saving).rejects.toMatchObject({ code: "STORE_FAILED" });
+  expect(await readdir(join(disk.directory, "reserve"))).toHaveLength(54);
+  await rep.transact((tx) => tx.add(acme, "total", 1));
+});
+
+test("deletes an attachment that is larger than the free space and the reserve", async (context) => {
+  const disk = await mountDisk(context, 20);
+  const storage = await disk.openStorage();
+  const { openRep, acme } = await createTree();
+  const rep = await openRep({}, storage);
+  await commitTransaction(rep, (tx) => tx.attach(acme, "video", randomBytes(9_000_000)));
+  await disk.fill();
+  const { attachments } = await Outbox.load(await DeviceStore.load(storage, ""));
+
+  await attachments.deleteRecords(attachments.records);
+
+  expect(await storage.readRange("attachment/0", "attachment/1")).toEqual([]);
+});
+
+test("repairs a store whose attachments do not fit twice, and uploads them", async (context) => {
+  const disk = await mountDisk(context, 20);
+  const { office, openRep, acme } = await createTree();
+  const rep = await openRep({}, await disk.openStorage());
+  const content = randomBytes(9_000_000);
+  const { result: video } = await rep.transact((tx) => tx.attach(acme, "video", content));
+  await rep.close();
+  const file = join(disk.directory, "device.sqlite");
+  await writeFile(file, (await readFile(file)).fill(0, 0, 4096));
+  await disk.fill();
+
+  const restarted = await openDevice({}, await disk.openStorage());
+
+  const { verdicts } = await restarted.sync({ uploadOnly: true, timeoutMillis: 200_000 });
+  expect(verdicts).toMatchObject([{ status: "committed" }]);
+  await restarted.uploadAttachments({ timeoutMillis: 200_000 });
+  expect(content.equals(await office.readAttachment(video))).toBe(true);
+});
+
+test("erases deleted records without the space for a copy of the others", async (context) => {
+  const disk = await mountDisk(context, 20);
+  const storage = await disk.openStorage();
+  const secret = createSecret();
+  // These deletions make SQLite move rows that it deletes later to other pages.
+  const keys = Array.from({ length: 600 }, (_, index) => `entry/${index}`);
+  const deletedKeys = keys.filter((_, index) => index % 3 === 0);
+  const createValue = (key: string, index: number) =>
+    Buffer.from((deletedKeys.includes(key) ? secret : "kept").repeat(1 + (index % 40)));
+  await storage.write(new Map(keys.map((key, index) => [key, createValue(key, index)])));
+  await storage.write(new Map(deletedKeys.map((key) => [key, undefined])));
+  await storage.write(new Map([["video", randomBytes(9_000_000)]]));
+  expect(await listFilesWithText(disk.directory, secret)).toContain(
+    join(disk.directory, "device.sqlite"),
+  );
+  await disk.fill();
+
+  await storage.eraseDeleted();
+
+  expect(await listFilesWithText(disk.directory, secret)).toEqual([]);
+  await storage.close();
+  const reopened = await disk.openStorage();
+  expect(await reopened.readRange("0", "z").finally(() => reopened.close())).toHaveLength(401);
+});
+
 /** Returns a full disk with a LevelDB store that has no reserve left, and ten orders of 40 kB. */
 async function fillLevelStore(context: TestContext, replicaNodeCount: number) {
   const disk = await mountDisk(context);
@@ -143,8 +217,7 @@ test("keeps a store whose migration does not fit, until there is space", async (
   expect(await syncDevice(await openDevice({}, await disk.openStorage()))).toHaveLength(10);
 });
 
-// The reserve is outside the database, so the other program gets most of each block.
-test.fails("saves orders while another program keeps taking all free space", async (context) => {
+test("saves orders while another program keeps taking all free space", async (context) => {
   const disk = await mountDisk(context);
   const { openRep, acme } = await createTree();
   const rep = await openRep({}, await disk.openStorage());

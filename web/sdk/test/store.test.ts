@@ -223,10 +223,10 @@ test.each<[string, (storage: MemoryStorage, key: string) => unknown]>([
 );
 
 test("refuses a store of a newer format, and leaves it unchanged", async () => {
-  const records = new Map([["state", Uint8Array.of(8, 5)]]);
+  const records = new Map([["state", Uint8Array.of(8, 6)]]);
 
   await expect(openDevice({}, new MemoryStorage(records))).rejects.toThrow(
-    /format version 5; this SDK reads versions 1 to 4/,
+    /format version 6; this SDK reads versions 1 to 5/,
   );
 
   expect(records).toEqual(new Map([["state", Uint8Array.of(8, 5)]]));

@@ -1,6 +1,7 @@
 import { create, toBinary } from "@bufbuild/protobuf";
 import { sha256 } from "@noble/hashes/sha2.js";
 import { bytesToHex } from "@noble/hashes/utils.js";
+import type { LocalAttachment } from "../generated/nomadtree/client/store_pb.js";
 import {
   DownloadAttachmentRequestSchema,
   DownloadAttachmentResponseSchema,
@@ -13,6 +14,7 @@ import { checkFormat, NomadtreeError } from "../model/errors.js";
 import type { TransactionId } from "../model/ids.js";
 import { LinkError, sendRequest, type Call } from "../sync/connection.js";
 import { Failover, type Endpoint, type RequestOptions } from "../sync/failover.js";
+import { decodeTransactionId } from "../wire/value-codec.js";
 import type { Attachment } from "./attachment.js";
 import { PartSizer } from "./part-sizer.js";
 
@@ -50,15 +52,9 @@ export class AttachmentTransfer {
       if (!content) {
         return "ended";
       }
-      const request = { attachment: value, transaction, offset, content };
       const startMillis = performance.now();
       try {
-        const response = await sendRequest(
-          { ...call, uploadMillis: PART_TIMEOUT_MILLIS },
-          "/v1/attachments/upload",
-          toBinary(UploadAttachmentRequestSchema, create(UploadAttachmentRequestSchema, request)),
-          UploadAttachmentResponseSchema,
-        );
+        const response = await sendContent(call, value, transaction, offset, content);
         sizer.recordSuccess(byteCount, performance.now() - startMillis);
         failover.recordProgress();
         knownOffset = response.offset;
@@ -122,6 +118,32 @@ export class AttachmentTransfer {
     }
     return part;
   }
+}
+
+/** Asks for the status of an upload, and sends no content. */
+export function queryStatus(call: Call, { attachment, transaction }: LocalAttachment) {
+  return sendContent(call, attachment, decodeTransactionId(transaction), 0, new Uint8Array());
+}
+
+function sendContent(
+  call: Call,
+  attachment: string,
+  transaction: TransactionId,
+  offset: number,
+  content: Uint8Array,
+): Promise<UploadAttachmentResponse> {
+  const request = create(UploadAttachmentRequestSchema, {
+    attachment,
+    transaction,
+    offset,
+    content,
+  });
+  return sendRequest(
+    { ...call, uploadMillis: PART_TIMEOUT_MILLIS },
+    "/v1/attachments/upload",
+    toBinary(UploadAttachmentRequestSchema, request),
+    UploadAttachmentResponseSchema,
+  );
 }
 
 function recordFailure(sizer: PartSizer, error: unknown): unknown {

@@ -1,5 +1,8 @@
 import type { LocalAttachment } from "../generated/nomadtree/client/store_pb.js";
-import { UploadAttachmentResponse_Status as Status } from "../generated/nomadtree/v1/attachment_pb.js";
+import {
+  UploadAttachmentResponse_Status as Status,
+  type UploadAttachmentResponse,
+} from "../generated/nomadtree/v1/attachment_pb.js";
 import { checkFormat, NomadtreeError } from "../model/errors.js";
 import type { TransactionId } from "../model/ids.js";
 import { findSubject } from "../model/token-subject.js";
@@ -8,7 +11,7 @@ import type { LocalState } from "../state/local-state.js";
 import { DEFAULT_TIMEOUT_MILLIS, Failover, type RequestOptions } from "../sync/failover.js";
 import type { Synchronizer } from "../sync/synchronizer.js";
 import { decodeTransactionId } from "../wire/value-codec.js";
-import { AttachmentTransfer } from "./attachment-transfer.js";
+import { AttachmentTransfer, queryStatus } from "./attachment-transfer.js";
 import { parseAttachment, type Attachment } from "./attachment.js";
 import type { OutboxAttachments } from "./outbox-attachments.js";
 
@@ -67,10 +70,22 @@ export class DeviceAttachments {
     let storedCount = 0;
     const uploadEach = async (lostSignal = signal) => {
       const uploadSignal = AbortSignal.any([signal, lostSignal]);
+      // One that fails must not hold up the others.
+      let firstFailure: NomadtreeError | undefined;
       for (const upload of await this.#listUploads()) {
-        if (!uploadSignal.aborted && (await this.#upload(upload, failover, uploadSignal))) {
-          storedCount++;
+        try {
+          if (!uploadSignal.aborted && (await this.#upload(upload, failover, uploadSignal))) {
+            storedCount++;
+          }
+        } catch (error) {
+          if (!(error instanceof NomadtreeError)) {
+            throw error;
+          }
+          firstFailure ??= error;
         }
+      }
+      if (firstFailure) {
+        throw firstFailure;
       }
     };
     const { storage } = this.local;
@@ -89,10 +104,16 @@ export class DeviceAttachments {
   }
 
   async readContent(attachment: Attachment, options: RequestOptions) {
-    const ownContent = await this.local.runExclusive(() => {
+    const ownContent = await this.local.runExclusive(async () => {
       const { attachments } = this.local.outbox;
-      const record = attachments.records.find((each) => each.attachment === attachment.value);
-      return record && attachments.readIntactContent(record);
+      for (const record of attachments.records) {
+        const content =
+          record.attachment === attachment.value && (await attachments.readIntactContent(record));
+        if (content) {
+          return content;
+        }
+      }
+      return undefined;
     });
     return ownContent ?? this.#transfer.download(attachment, options);
   }
@@ -109,7 +130,7 @@ export class DeviceAttachments {
     return local.runExclusive(
       () =>
         this.#listUnstored()
-          .filter(({ sequence }) => sequence < (local.outbox.pending[0]?.sequence ?? Infinity))
+          .filter((record) => !local.outbox.isPending(decodeTransactionId(record.transaction)))
           .map((record) => new Upload(local, record))
           .sort((left, right) => left.attachment.size - right.attachment.size),
       selection.then((selected) => ({ ...selected, isAutomatic: true })),
@@ -120,7 +141,9 @@ export class DeviceAttachments {
   async #upload(upload: Upload, failover: Failover, signal: AbortSignal): Promise<boolean> {
     const { attachment, record } = upload;
     if (record.isDamaged && !(await upload.verifyContent())) {
-      return false;
+      // The server can have the content already, or no use for it.
+      const options = { timeoutMillis: Infinity, signal };
+      return upload.storeStatus(await failover.run((call) => queryStatus(call, record), options));
     }
     const readPart = async (offset: number, byteCount: number) => {
       await waitUnlessAborted(this.synchronizer.waitForSyncs(), signal);
@@ -138,13 +161,9 @@ export class DeviceAttachments {
         if (!canBeDamage || (await upload.verifyContent())) {
           throw error;
         }
+        return undefined;
       });
-    if (response?.status === Status.STORED) {
-      await upload.markStored(response.timestamp);
-    } else if (response?.status === Status.UNUSED) {
-      await upload.change((held) => held.deleteRecords([record]));
-    }
-    return response?.status === Status.STORED;
+    return upload.storeStatus(response);
   }
 }
 
@@ -160,7 +179,7 @@ class Upload {
   ) {
     this.attachment = parseAttachment(record.attachment);
     this.#storeName = local.store.name;
-    this.#epoch = local.store.state.epoch;
+    this.#epoch = local.outbox.attachments.epoch;
   }
 
   /** Runs `action` under the state lock, unless the attachment is gone. */
@@ -179,9 +198,15 @@ class Upload {
     });
   }
 
-  markStored(storedAt: bigint): Promise<void> {
-    const stored = { storedAt, storedEpoch: this.#epoch, isDamaged: false };
-    return this.change((held) => held.updateRecord(this.record, stored));
+  /** Returns whether the server has stored it. */
+  async storeStatus(response: UploadAttachmentResponse | undefined): Promise<boolean> {
+    if (response?.status === Status.STORED) {
+      const stored = { storedAt: response.timestamp, storedEpoch: this.#epoch, isDamaged: false };
+      await this.change((held) => held.updateRecord(this.record, stored));
+    } else if (response?.status === Status.UNUSED) {
+      await this.change((held) => held.deleteRecords([this.record]));
+    }
+    return response?.status === Status.STORED;
   }
 
   /** Returns whether the content has its hash. If it is there and has not, records the damage. */

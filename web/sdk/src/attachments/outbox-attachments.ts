@@ -1,27 +1,30 @@
-import { create, fromBinary, toBinary } from "@bufbuild/protobuf";
+import { create } from "@bufbuild/protobuf";
 import { sha256 } from "@noble/hashes/sha2.js";
-import { bytesToHex, utf8ToBytes } from "@noble/hashes/utils.js";
+import { bytesToHex } from "@noble/hashes/utils.js";
 import {
   LocalAttachmentSchema,
   type LocalAttachment,
 } from "../generated/nomadtree/client/store_pb.js";
-import { AttachmentIndexSchema } from "../generated/nomadtree/web/store_pb.js";
-import { formatKey } from "../model/ids.js";
-import { addChecksum, decodeIntact, hasChecksum } from "../store/checksums.js";
+import {
+  ATTACHMENT_INDEX_KEY,
+  CONTENT_CHUNK_BYTES as CHUNK_BYTES,
+  decodeAttachmentIndex,
+  encodeAttachmentIndex,
+  listContentKeys,
+  MAX_REWRITTEN_CHUNK_COUNT,
+} from "../store/attachment-records.js";
 import type { DeviceStore, StoreWrite } from "../store/device-store.js";
 import type { OutboxEntry } from "../store/outbox-entry.js";
-import { encodeTransactionId } from "../wire/value-codec.js";
+import { isUnreadable } from "../store/storage-errors.js";
+import { decodeTransactionId, encodeTransactionId } from "../wire/value-codec.js";
 import { listAttachments, parseAttachment } from "./attachment.js";
-
-const INDEX_KEY = "attachment/index";
-const CHUNK_BYTES = 256 << 10;
 
 /** The content of new attachments, from `splitContent`, by their values. */
 export type NewContents = ReadonlyMap<string, readonly Uint8Array[]>;
 
 /** Returns a copy in chunks. Each has its own buffer, because IndexedDB stores a whole buffer. */
 export function splitContent(content: Uint8Array): Uint8Array[] {
-  return Array.from({ length: countChunks(content.length) }, (_, index) =>
+  return Array.from({ length: Math.ceil(content.length / CHUNK_BYTES) }, (_, index) =>
     Uint8Array.prototype.slice.call(content, index * CHUNK_BYTES, (index + 1) * CHUNK_BYTES),
   );
 }
@@ -38,13 +41,9 @@ export class OutboxAttachments {
   constructor(private readonly store: DeviceStore) {}
 
   async load(): Promise<void> {
-    const stored = await this.store.readRecord(INDEX_KEY);
-    const index =
-      stored && hasChecksum(stored)
-        ? decodeIntact(stored, (bytes) => fromBinary(AttachmentIndexSchema, bytes))
-        : undefined;
+    const index = decodeAttachmentIndex(await this.store.readRecord(ATTACHMENT_INDEX_KEY));
     if (index || this.store.state.hasAttachments) {
-      this.records = index?.attachments ?? (await this.#recoverRecords());
+      this.records = index ?? (await this.#recoverRecords());
     }
   }
 
@@ -55,9 +54,8 @@ export class OutboxAttachments {
     for (const entry of contents.size > 0 ? (write.entries ?? []) : []) {
       for (const record of createRecords(entry).filter((each) => contents.has(each.attachment))) {
         added.push(record);
-        contents
-          .get(record.attachment)
-          ?.forEach((chunk, index) => records.set(getChunkKey(record, index), chunk));
+        const chunks = contents.get(record.attachment);
+        listContentKeys(record).forEach((key, index) => records.set(key, chunks?.[index]));
       }
     }
     return added.length > 0
@@ -72,15 +70,21 @@ export class OutboxAttachments {
 
   /** After a restore, the server has to confirm the content again. */
   isStored({ storedAt, storedEpoch }: LocalAttachment): boolean {
-    return storedAt !== 0n && storedEpoch === this.store.state.epoch;
+    return storedAt !== 0n && storedEpoch === this.epoch;
   }
 
-  /** Returns undefined if a chunk is missing or truncated. */
+  /** The newest epoch that the store knows. An upload learns it before any download. */
+  get epoch(): number {
+    return this.store.state.serverEpoch || this.store.state.epoch;
+  }
+
+  /** Returns undefined if a chunk is missing, unreadable or truncated. */
   async readContent(record: LocalAttachment, offset: number, byteCount: number) {
     const content = new Uint8Array(byteCount);
+    const keys = listContentKeys(record);
     for (let position = 0; position < byteCount;) {
       const index = Math.floor((offset + position) / CHUNK_BYTES);
-      const chunk = await this.store.readRecord(getChunkKey(record, index));
+      const chunk = await this.#findChunk(keys[index]);
       const part = chunk
         ?.subarray((offset + position) % CHUNK_BYTES)
         .subarray(0, byteCount - position);
@@ -107,20 +111,22 @@ export class OutboxAttachments {
     await this.store.write(this.#addIndex({}, updated));
   }
 
+  /**
+   * A deletion is journaled, so it goes in small writes that fit on a full disk. The index is last:
+   * after a kill, the same cause deletes the rest.
+   */
   async deleteRecords(deleted: readonly LocalAttachment[]): Promise<void> {
     if (deleted.length === 0) {
       return;
     }
-    const records = new Map<string, undefined>();
-    for (const record of deleted) {
-      for (let index = 0; index < countChunks(parseAttachment(record.attachment).size); index++) {
-        records.set(getChunkKey(record, index), undefined);
-      }
+    const keys = deleted.flatMap(listContentKeys);
+    for (let index = 0; index < keys.length; index += MAX_REWRITTEN_CHUNK_COUNT) {
+      await this.store.deleteRecords(keys.slice(index, index + MAX_REWRITTEN_CHUNK_COUNT));
     }
     const remaining = this.records.filter(
       (record) => !deleted.some((each) => isSameRecord(each, record)),
     );
-    await this.store.write(this.#addIndex({ records }, remaining));
+    await this.store.write(this.#addIndex({}, remaining));
   }
 
   /** Deletes the content that the backups hold, unless its work is unresolved. */
@@ -137,22 +143,39 @@ export class OutboxAttachments {
   async deleteErased(): Promise<void> {
     const erased = [];
     for (const record of this.records) {
-      const [entry] = await this.store.readEntries(record.sequence, 1);
-      if (entry?.sequence !== record.sequence) {
-        continue;
-      }
-      // A placeholder has no operations, and its content waits for their recovery.
-      const isRemoved =
-        entry.transaction.operations.length > 0 &&
-        !listAttachments(entry.transaction).some(({ value }) => value === record.attachment);
-      // Only the server knows where a retry has put the value. It answers the next upload.
-      const isResolved =
-        entry.verdict && entry.verdict.status !== "committed" && !this.#isUnresolved(record);
-      if (isResolved ? this.isStored(record) || record.isDamaged : isRemoved) {
+      const entry = await this.findDecidingEntry(record);
+      if (entry && !createRecords(entry).some((each) => isSameRecord(each, record))) {
         erased.push(record);
       }
     }
     await this.deleteRecords(erased);
+  }
+
+  /**
+   * Returns the entry that shows whether the value of `record` is erased. Returns undefined if only
+   * the server knows that: the entry is lost, or a retry can have put the value elsewhere.
+   */
+  async findDecidingEntry(record: LocalAttachment): Promise<OutboxEntry | undefined> {
+    const [entry] = await this.store.readEntries(record.sequence, 1);
+    if (entry?.transaction.id !== decodeTransactionId(record.transaction)) {
+      return undefined;
+    }
+    const isResolved =
+      entry.verdict && entry.verdict.status !== "committed" && !this.#isUnresolved(record);
+    // A placeholder has no operations.
+    return isResolved || entry.transaction.operations.length === 0 ? undefined : entry;
+  }
+
+  /** Returns undefined if the chunk is missing or unreadable. Each upload reads it again. */
+  async #findChunk(key: string | undefined): Promise<Uint8Array | undefined> {
+    try {
+      return key === undefined ? key : await this.store.readRecord(key);
+    } catch (error) {
+      if (!isUnreadable((error as Error).cause)) {
+        throw error;
+      }
+      return undefined;
+    }
   }
 
   #isUnresolved({ sequence }: LocalAttachment): boolean {
@@ -160,24 +183,32 @@ export class OutboxAttachments {
   }
 
   #addIndex(write: StoreWrite, attachments: LocalAttachment[]): StoreWrite {
-    const index = toBinary(AttachmentIndexSchema, create(AttachmentIndexSchema, { attachments }));
+    const index = encodeAttachmentIndex(attachments);
     return {
       ...write,
       state: { ...write.state, hasAttachments: attachments.length > 0 },
-      records: new Map([...(write.records ?? []), [INDEX_KEY, addChecksum(index)]]),
+      records: new Map([...(write.records ?? []), [ATTACHMENT_INDEX_KEY, index]]),
       onCommit: () => (this.records = attachments),
     };
   }
 
-  /** Derives a lost index from the entries. The server then confirms each attachment again. */
+  /**
+   * Derives a lost index from the entries. The server then confirms each attachment again. A value
+   * without content counts as damaged, unless another entry has that.
+   */
   async #recoverRecords(): Promise<LocalAttachment[]> {
-    const recovered = [];
-    for (const record of (await this.store.readEntries(1n)).flatMap(createRecords)) {
-      if (await this.store.readRecord(getChunkKey(record, 0))) {
-        recovered.push(record);
-      }
+    const recordsByValue = new Map<string, LocalAttachment[]>();
+    const candidates = (await this.store.readEntries(1n)).flatMap(createRecords);
+    for (const record of candidates) {
+      const found = recordsByValue.get(record.attachment) ?? [];
+      const hasContent = await this.#findChunk(listContentKeys(record)[0]);
+      recordsByValue.set(record.attachment, hasContent ? [...found, record] : found);
     }
-    return recovered;
+    const recovered = [...recordsByValue].flatMap(([value, found]) => {
+      const first = candidates.find(({ attachment }) => attachment === value);
+      return found.length > 0 || !first ? found : { ...first, isDamaged: true };
+    });
+    return recovered.sort((left, right) => Number(left.sequence - right.sequence));
   }
 }
 
@@ -194,14 +225,4 @@ function createRecords({ sequence, transaction }: OutboxEntry): LocalAttachment[
 
 function isSameRecord(left: LocalAttachment, right: LocalAttachment): boolean {
   return left.sequence === right.sequence && left.attachment === right.attachment;
-}
-
-function countChunks(byteCount: number): number {
-  return Math.ceil(byteCount / CHUNK_BYTES);
-}
-
-/** A key can outlast its record in the files, so it does not show the content's hash. */
-function getChunkKey({ sequence, attachment }: LocalAttachment, index: number): string {
-  const hash = bytesToHex(sha256(utf8ToBytes(attachment)).subarray(0, 8));
-  return `attachment/${formatKey(sequence)}/${hash}/${index}`;
 }

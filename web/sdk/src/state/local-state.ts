@@ -17,7 +17,7 @@ import {
   type LoadedReplica,
   type Replica,
 } from "../store/replica.js";
-import type { Storage } from "../store/storage.js";
+import { STATE_LOCK, type Storage } from "../store/storage.js";
 import { writeIndexes } from "../store/stored-indexes.js";
 import { StoredTotals } from "../store/stored-totals.js";
 import { listStoreNames, openSubjectStore, recordLastSubject } from "../store/subject-stores.js";
@@ -42,7 +42,6 @@ export type ChangeCause =
   | "subjectChanged"
   | "otherTab";
 
-const STATE_LOCK = "state";
 const EMPTY = new Uint8Array();
 
 /**

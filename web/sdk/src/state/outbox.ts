@@ -120,6 +120,10 @@ export class Outbox {
     return new Map([...resolutions].filter(([id, { dismissed }]) => !dismissed || !isIgnored(id)));
   }
 
+  isPending(id: TransactionId): boolean {
+    return this.pending.some(({ transaction }) => transaction.id === id);
+  }
+
   /** Returns each attempt of the failed work that has no pending retry or dismissal. */
   getFailedAttempts(): Refusal[] {
     const graph = new DependencyGraph(this.store.state.resolvedWork, this.unresolved, this.pending);

@@ -1,6 +1,10 @@
 import { create } from "@bufbuild/protobuf";
 import { dequal } from "dequal";
-import { LinkEstimateSchema, type LinkEstimate } from "../generated/nomadtree/client/store_pb.js";
+import {
+  LinkEstimateSchema,
+  type LinkEstimate,
+  type LocalAttachment,
+} from "../generated/nomadtree/client/store_pb.js";
 import {
   SyncRequestSchema,
   type SyncEnd,
@@ -209,6 +213,27 @@ export class SyncState {
         await this.local.outbox.replaceRedacted(records);
         this.local.publishRebuild("verdictsReceived", []);
       }
+    });
+  }
+
+  /** Returns the attachments for which only the server can tell whether an erasure covers them. */
+  listUncheckedAttachments(homeKey: bigint): Promise<LocalAttachment[]> {
+    return this.#runOnStore(homeKey, async () => {
+      const { attachments } = this.local.outbox;
+      const unchecked = [];
+      for (const record of attachments.records) {
+        if (!(await attachments.findDecidingEntry(record))) {
+          unchecked.push(record);
+        }
+      }
+      return unchecked;
+    });
+  }
+
+  deleteAttachment(homeKey: bigint, record: LocalAttachment): Promise<void> {
+    return this.#runOnStore(homeKey, async () => {
+      await this.local.outbox.attachments.deleteRecords([record]);
+      this.local.changeListeners.publish("attachmentsChanged");
     });
   }
 

@@ -13,16 +13,17 @@ import {
 import { NomadtreeError } from "../model/errors.js";
 import { drawKey, formatKey, type TransactionId } from "../model/ids.js";
 import { encodeTransactionId } from "../wire/value-codec.js";
+import { isContentKey } from "./attachment-records.js";
 import { addChecksum, decodeIntact } from "./checksums.js";
 import { ChunkCache, formatCacheName } from "./chunk-cache.js";
 import { EntryRecords } from "./entry-records.js";
 import { isDecided, type OutboxEntry } from "./outbox-entry.js";
 import { isOutOfSpace } from "./space-reserve.js";
 import type { ReplicaFiles } from "./sqlite/replica-files.js";
-import { callStorage, ignoreUnreadable, isUnreadable } from "./storage-errors.js";
+import { callStorage, isUnreadable } from "./storage-errors.js";
 import type { Batch, Storage, WriteOptions } from "./storage.js";
 
-export const FORMAT_VERSION = 4;
+export const FORMAT_VERSION = 5;
 const FIRST_CHECKSUM_VERSION = 3;
 /** The `unverifiedSequence` of a store without checksums, until its outbox is loaded. */
 export const UNKNOWN_SEQUENCE = 2n ** 64n - 1n;
@@ -112,7 +113,7 @@ export class DeviceStore {
   async readEntries(firstSequence: bigint, maxCount?: number): Promise<OutboxEntry[]> {
     for (let count = maxCount; ; count &&= 2 * count) {
       const { entries, hasMore } = await callStorage("read", () =>
-        this.#entryRecords.readPage(firstSequence, this.outboxEnd?.sequence, count),
+        this.#entryRecords.readPage(firstSequence, count),
       );
       // A covered entry that has lost its verdict must not appear as pending.
       const intact = entries.filter(
@@ -130,14 +131,31 @@ export class DeviceStore {
     return entries.find(({ transaction }) => transaction.id === id);
   }
 
-  /** Returns a record of `StoreWrite.records`, or undefined if it is missing or unreadable. */
+  /** Returns a record of `StoreWrite.records`, or undefined if it is missing. */
   readRecord(key: string): Promise<Uint8Array | undefined> {
-    return callStorage("read", () => this.storage.read(this.#getKey(key)).catch(ignoreUnreadable));
+    return callStorage("read", () => this.storage.read(this.#getKey(key)));
+  }
+
+  /**
+   * Deletes records of `StoreWrite.records`, and leaves the state. A browser that is over its quota
+   * accepts a transaction only if it has no other request.
+   */
+  deleteRecords(keys: readonly string[]): Promise<void> {
+    const batch: Batch = new Map(keys.map((key) => [this.#getKey(key), undefined]));
+    const precondition = { key: this.#stateKey, value: this.#stateRecord };
+    return callStorage("write", () => this.storage.write(batch, precondition));
   }
 
   /** Returns, in sequence order, the uncommitted entries in the files that a repair has replaced. */
-  readReplacedEntries(): Promise<OutboxEntry[]> {
-    return callStorage("read", () => this.#entryRecords.readReplacedEntries());
+  async readReplacedEntries(): Promise<OutboxEntry[]> {
+    const records =
+      (await callStorage("read", async () => this.storage.readReplacedRecords?.())) ?? [];
+    // After the loss of all records, another subject can have adopted the first store.
+    const hasOtherSubject = records.some(({ key, value }) => {
+      const subject = key === this.#getKey("identity") && decodeIdentity(value)?.subject;
+      return subject && subject !== this.state.subject;
+    });
+    return hasOtherSubject ? [] : this.#entryRecords.selectUncommitted(records);
   }
 
   /**
@@ -240,7 +258,8 @@ export class DeviceStore {
     }
     const isSave = deletedEntries.length === 0 && !entries.every(isDecided);
     const pendingCount = Number((outboxEnd?.sequence ?? 0n) - device.coveredSequence);
-    const options = { isSave, pendingCount };
+    const hasAttachments = [...(write.records?.keys() ?? [])].some(isContentKey);
+    const options = { isSave, pendingCount, hasAttachments };
     const { firstIndex, endIndex } = this.chunkLog;
     let hasUnusedChunks = true;
     try {
@@ -355,7 +374,7 @@ export class DeviceStore {
   }
 
   async #loadState(): Promise<void> {
-    this.#stateRecord = await this.storage.read(this.#stateKey).catch(ignoreUnreadable);
+    this.#stateRecord = await this.storage.read(this.#stateKey);
     const stored = decodeIntact(this.#stateRecord, (bytes) => fromBinary(StoreStateSchema, bytes));
     if (!stored) {
       return this.#recoverState();
@@ -387,8 +406,7 @@ export class DeviceStore {
   async #recoverState(): Promise<void> {
     const key = this.#getKey("identity");
     const identity =
-      decodeIdentity(await this.storage.read(key).catch(ignoreUnreadable)) ??
-      (await this.#readIdentityCopy());
+      decodeIdentity(await this.storage.read(key)) ?? (await this.#readIdentityCopy());
     const entries = await this.readEntries(1n);
     const last = entries.at(-1);
     if (!identity && !last) {

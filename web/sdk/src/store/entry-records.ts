@@ -5,16 +5,18 @@ import { formatKey, parseKey, type TransactionId } from "../model/ids.js";
 import { decodeVerdict } from "../wire/verdict-codec.js";
 import { addChecksum, decodeIntact, hasChecksum } from "./checksums.js";
 import { decodeEntry, encodeEntry, type OutboxEntry } from "./outbox-entry.js";
-import { ignoreUnreadable, isUnreadable } from "./storage-errors.js";
-import type { Batch, Storage } from "./storage.js";
+import type { Batch, Storage, StoredRecord } from "./storage.js";
 
+/** It matches the keys of the transactions and verdicts of all subjects. */
+export const OUTBOX_KEY_PATTERN = /(^|\/)(entry|verdict)\//;
 const MAX_SEQUENCE = 2n ** 64n - 1n;
 
 type RecordKind = "entry" | "verdict";
 
 /**
  * The records of one store's outbox. A verdict has its own, so that storing it on a full disk
- * rewrites no transaction. A read omits a damaged entry, and a damaged verdict.
+ * rewrites no transaction. A read omits a damaged entry, and a damaged verdict. It fails at one
+ * that the storage cannot read, because a placeholder would overwrite that.
  */
 export class EntryRecords {
   constructor(
@@ -24,14 +26,14 @@ export class EntryRecords {
 
   /**
    * Returns the intact ones among `maxCount` entries from `firstSequence` on, and whether more can
-   * follow. After unreadable records it looks no further than `lastSequence`.
+   * follow.
    */
-  async readPage(firstSequence: bigint, lastSequence: bigint | undefined, maxCount?: number) {
-    const page = await this.#readRecords("entry", firstSequence, lastSequence, maxCount);
+  async readPage(firstSequence: bigint, maxCount?: number) {
+    const page = await this.#readRecords("entry", firstSequence, maxCount);
     const stored = page.flatMap((entry) => entry ?? []);
     const last = stored.at(-1)?.sequence;
     const verdicts = last
-      ? await this.#readRecords("verdict", firstSequence, last, undefined, last + 1n)
+      ? await this.#readRecords("verdict", firstSequence, undefined, last + 1n)
       : [];
     const verdictsBySequence = new Map(verdicts.map((verdict) => [verdict?.sequence, verdict]));
     const entries = stored.map(({ transaction, ...entry }) =>
@@ -40,9 +42,8 @@ export class EntryRecords {
     return { entries, hasMore: page.length === maxCount };
   }
 
-  /** Returns the entries in the storage's replaced files that those do not show as committed. */
-  async readReplacedEntries(): Promise<OutboxEntry[]> {
-    const records = (await this.storage.readReplacedRecords?.()) ?? [];
+  /** Returns the entries in the `records` of replaced files that those do not show as committed. */
+  selectUncommitted(records: readonly StoredRecord[]): OutboxEntry[] {
     const listRecords = (kind: RecordKind) =>
       records
         .filter(({ key }) => key.startsWith(`${this.keyPrefix}${kind}/`))
@@ -65,7 +66,7 @@ export class EntryRecords {
     const length = Math.min(count, Number(lastSequence));
     const reads = Array.from({ length }, async (_, offset) => {
       const key = this.#getKey("entry", lastSequence - BigInt(offset));
-      const record = await this.storage.read(key).catch(ignoreUnreadable);
+      const record = await this.storage.read(key);
       if (record && !hasChecksum(record) && decodeRecord(record)) {
         batch.set(key, addChecksum(record));
       }
@@ -107,28 +108,14 @@ export class EntryRecords {
   async #readRecords(
     kind: RecordKind,
     firstSequence: bigint,
-    lastSequence: bigint | undefined,
     maxCount: number | undefined,
     endSequence = MAX_SEQUENCE,
   ): Promise<(StoredEntry | undefined)[]> {
-    const { storage } = this;
-    const records = await storage
-      .readRange(this.#getKey(kind, firstSequence), this.#getKey(kind, endSequence), maxCount)
-      .catch(async (error: unknown) => {
-        if (lastSequence === undefined || !isUnreadable(error)) {
-          throw error;
-        }
-        const readable = [];
-        for (
-          let index = firstSequence;
-          index <= lastSequence && readable.length !== maxCount;
-          index++
-        ) {
-          const record = await storage.read(this.#getKey(kind, index)).catch(ignoreUnreadable);
-          readable.push(...(record ? [record] : []));
-        }
-        return readable;
-      });
+    const records = await this.storage.readRange(
+      this.#getKey(kind, firstSequence),
+      this.#getKey(kind, endSequence),
+      maxCount,
+    );
     return records.map((record) => {
       const stored = decodeRecord(record);
       // A damaged key can move a record into the range.
@@ -143,6 +130,11 @@ export class EntryRecords {
   #getSequenceKey(id: TransactionId): string {
     return `${this.keyPrefix}sequence/${id}`;
   }
+}
+
+/** Returns whether `key` is that of a transaction or a verdict of the store with `keyPrefix`. */
+export function isOutboxKey(key: string, keyPrefix: string): boolean {
+  return ["entry/", "verdict/"].some((kind) => key.startsWith(keyPrefix + kind));
 }
 
 function decodeRecord(record: Uint8Array): StoredEntry | undefined {

@@ -17,6 +17,7 @@ import { MemoryReplica } from "./memory-replica.js";
 import * as replicaLog from "./replica-log.js";
 import type { ChangedIds, LoadedReplica, Replica } from "./replica.js";
 import { isOutOfSpace } from "./space-reserve.js";
+import { openNodeTable } from "./sqlite/earlier-node-table.js";
 import { NodeTable } from "./sqlite/node-table.js";
 import type { FileWrite, ReplicaFile, ReplicaFiles } from "./sqlite/replica-files.js";
 import { ReplicaWriter } from "./sqlite/replica-writer.js";
@@ -265,7 +266,7 @@ async function updateFile(
   const chunkLog = advanceLog(store.chunkLog, store.chunkLog.fileVersion + 1);
   let changedIds: ChangedIds = "all";
   const write: FileWrite = async (database, flush) => {
-    const writer = new ReplicaWriter(new NodeTable(database), false);
+    const writer = new ReplicaWriter(openNodeTable(database), false);
     await applyDownload(writer, flush);
     changedIds = writer.changedIds;
     new VersionTable(database).append(chunkLog.fileVersion, writer.changedIds, {

@@ -75,8 +75,16 @@ export class SpaceReserve {
     return this.#runReleasing(write, keptBlockCount);
   }
 
-  /** Runs `write`, and repeats it with more released space while it lacks space. */
-  runWrite<T>(write: () => Promise<T>, options?: WriteOptions): Promise<T> {
+  /**
+   * Runs `write`, and repeats it with more released space while it lacks space. One that has
+   * attachments gets none, and fails unless the outbox has all its blocks.
+   */
+  async runWrite<T>(write: () => Promise<T>, options?: WriteOptions): Promise<T> {
+    if (options?.hasAttachments) {
+      await this.#refill(OUTBOX_BLOCK_COUNT - this.keyBlockCount);
+      await this.tryRefill();
+      return write();
+    }
     const verdictBlockCount = Math.ceil(
       ((options?.pendingCount ?? 0) * VERDICT_BYTES) / BLOCK_BYTES,
     );

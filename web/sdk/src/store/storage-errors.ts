@@ -1,6 +1,9 @@
 import { describeError, NomadtreeError } from "../model/errors.js";
 import { SqliteError } from "./sqlite/sql-database.js";
 
+/** A store that cannot be read for longer counts as damaged, and opens without what is unreadable. */
+export const MAX_OUTAGE_MILLIS = 10 * 60_000;
+
 /** A browser keeps a large value in a file of its own, and reports that file's loss by this name. */
 export function isUnreadable(error: unknown): boolean {
   const { name, code } = error as { name?: unknown; code?: unknown };

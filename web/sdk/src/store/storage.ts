@@ -1,5 +1,8 @@
 import type { ReplicaFiles } from "./sqlite/replica-files.js";
 
+/** The name of the lock that a device holds while it reads or writes the records. */
+export const STATE_LOCK = "state";
+
 /** A record that a write requires to be unchanged. An undefined `value` is an absent record. */
 export interface Precondition {
   readonly key: string;
@@ -19,6 +22,8 @@ export interface WriteOptions {
   readonly isSave: boolean;
   /** With `isSave`: an upper bound of the transactions that have no verdict after the write. */
   readonly pendingCount?: number;
+  /** With `isSave`: whether it adds the content of attachments, which must not use a reserve. */
+  readonly hasAttachments?: boolean;
 }
 
 /** Values that can be downloaded again. Keys consist of digits and lower-case letters. */

@@ -118,7 +118,6 @@ export class AutoSync {
             this.#streamDelay.abort();
           }
           this.#setStatus({ state: "online" });
-          this.#uploadRequest.abort();
         }
         if (this.local.outbox.unresolved.length > 0 || this.#isWaitingForStream) {
           delayMillis = POLL_MILLIS;
@@ -127,11 +126,12 @@ export class AutoSync {
         this.#setStatus({ state: "failed", error });
         delayMillis = FAILURE_DELAY_MILLIS;
       }
+      this.#uploadRequest.abort();
       await sleep(delayMillis, signal, request.signal);
     }
   }
 
-  /** Uploads the pending attachments after each complete sync. */
+  /** Uploads the pending attachments after each sync. One whose download fails has stored its verdicts. */
   async #runUploads(signal: AbortSignal): Promise<void> {
     while (!signal.aborted) {
       await sleep(Infinity, signal, this.#uploadRequest.signal);

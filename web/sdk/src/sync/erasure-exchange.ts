@@ -1,5 +1,7 @@
 import { create, fromBinary, toBinary } from "@bufbuild/protobuf";
+import { queryStatus } from "../attachments/attachment-transfer.js";
 import * as api from "../generated/nomadtree/v1/api_pb.js";
+import { UploadAttachmentResponse_Status as Status } from "../generated/nomadtree/v1/attachment_pb.js";
 import {
   OutboxRecordSchema,
   type ErasureNotice,
@@ -46,6 +48,7 @@ export class ErasureExchange {
         const reply = await this.#sendRequest(epoch, formerRevision, records);
         await this.state.storeRedacted(homeKey, reply.erasures?.records ?? []);
       }
+      await this.#deleteErasedAttachments();
       if (await this.state.tryPurgeFiles(homeKey, notice.revision)) {
         await this.#sendRequest(epoch, notice.revision, []);
       }
@@ -55,6 +58,23 @@ export class ErasureExchange {
       }
     }
     return false;
+  }
+
+  /** Deletes the attachments whose erasure only the server knows of. */
+  async #deleteErasedAttachments(): Promise<void> {
+    const { homeKey } = this.request;
+    try {
+      for (const record of await this.state.listUncheckedAttachments(homeKey)) {
+        if ((await queryStatus(this.call, record)).status === Status.UNUSED) {
+          await this.state.deleteAttachment(homeKey, record);
+        }
+      }
+    } catch (error) {
+      // A cluster without an archive answers no upload.
+      if (!(error instanceof NomadtreeError && error.code === "UNSUPPORTED_VERSION")) {
+        throw error;
+      }
+    }
   }
 
   /** Yields the entries that can have erased values, in batches that the link can carry. */

@@ -18,17 +18,12 @@ const COMPACTION_COUNT = 8;
 export async function takeOverPlainRecords(name: string): Promise<Batch> {
   const current = await openDB(name);
   current.close();
-  const database = await openDB(name, current.version + 1);
-  try {
-    const hasRecords = database.objectStoreNames.contains(RECORDS);
-    const records: Batch = new Map();
-    for (const key of hasRecords ? await database.getAllKeys(RECORDS) : []) {
-      records.set(key as string, await readValue(database, key));
-    }
-    return records;
-  } finally {
-    database.close();
-  }
+  return readValues(await openDB(name, current.version + 1));
+}
+
+/** Returns the records with `keys`. */
+export async function readPlainRecords(name: string, keys: readonly string[]): Promise<Batch> {
+  return keys.length > 0 ? readValues(await openDB(name), keys) : new Map();
 }
 
 /**
@@ -56,7 +51,18 @@ export async function erasePlainRecords(name: string): Promise<void> {
   }
 }
 
-/** Returns undefined for a value whose file is lost. */
-function readValue(database: IDBPDatabase, key: IDBValidKey): Promise<Uint8Array | undefined> {
-  return (database.get(RECORDS, key) as Promise<Uint8Array>).catch(ignoreUnreadable);
+/** Closes `database`. A value whose file is unreadable is undefined. */
+async function readValues(database: IDBPDatabase, keys?: readonly string[]): Promise<Batch> {
+  try {
+    const records: Batch = new Map();
+    if (database.objectStoreNames.contains(RECORDS)) {
+      for (const key of keys ?? ((await database.getAllKeys(RECORDS)) as string[])) {
+        const reading = database.get(RECORDS, key) as Promise<Uint8Array>;
+        records.set(key, await reading.catch(ignoreUnreadable));
+      }
+    }
+    return records;
+  } finally {
+    database.close();
+  }
 }

@@ -1,7 +1,8 @@
 import { sha256 } from "@noble/hashes/sha2.js";
 import { bytesToHex, concatBytes, randomBytes } from "@noble/hashes/utils.js";
-import { isUnreadable } from "../storage-errors.js";
+import { ignoreUnreadable } from "../storage-errors.js";
 import { IndexedDbCache } from "./indexed-db-cache.js";
+import { findKeyCopy, tryWriteKeyCopy } from "./key-copies.js";
 
 export const KEY_ID_BYTES = 4;
 /**
@@ -13,8 +14,8 @@ const COPY_NAMES = ["0", "1"];
 
 /**
  * A key whose destruction makes the values unreadable that a browser keeps in its files after their
- * deletion. It is the digest of a random seed, which a database of its own holds twice. It does not
- * protect against a reader of the current files.
+ * deletion. It is the digest of a random seed, which a database of its own holds twice, and
+ * it has a copy outside IndexedDB. It does not protect against a reader of the current files.
  */
 export class StoredKey {
   private constructor(
@@ -35,33 +36,46 @@ export class StoredKey {
     return created;
   }
 
-  /** Returns undefined if both copies are lost for good. */
-  static async load(storageName: string, id: string): Promise<StoredKey | undefined> {
+  /** Returns "absent" if no copy exists, and "unreadable" if one can become intact again. */
+  static async load(storageName: string, id: string): Promise<StoredKey | "absent" | "unreadable"> {
     const database = getDatabase(storageName, id);
-    const seeds = [];
+    const values = [];
     for (const name of COPY_NAMES) {
-      const values = await database.readRange(name, `${name}~`).catch((error: unknown) => {
-        if (!isUnreadable(error)) {
-          throw error;
-        }
-        return [];
-      });
-      seeds.push(...values.filter((seed) => StoredKey.#derive(seed).id === id));
+      values.push(await database.readRange(name, `${name}~`).catch(ignoreUnreadable));
     }
+    const seeds = values.flat().filter((seed) => seed && StoredKey.#derive(seed).id === id);
+    const copy = await findKeyCopy(storageName, id);
+    const copiedKey = copy && StoredKey.#wrap(copy).id === id ? StoredKey.#wrap(copy) : undefined;
     const [seed] = seeds;
-    if (seed && seeds.length < COPY_NAMES.length) {
-      // The next load tries again.
+    if (!seed) {
+      return copiedKey ?? (values.every((each) => each?.length === 0) ? "absent" : "unreadable");
+    }
+    const key = StoredKey.#derive(seed);
+    // The next load tries both again.
+    if (seeds.length < COPY_NAMES.length) {
       await writeSeed(database, seed).catch(() => undefined);
     }
-    return seed && StoredKey.#derive(seed);
+    if (!copiedKey) {
+      await key.tryWriteCopy(storageName);
+    }
+    return key;
   }
 
+  /** Deletes the seed. `retainKeyCopies` deletes the copy of the key. */
   static destroy(storageName: string, id: string): Promise<void> {
     return getDatabase(storageName, id).erase();
   }
 
+  /** Call it once the header names this key. */
+  tryWriteCopy(storageName: string): Promise<void> {
+    return tryWriteKeyCopy(storageName, this.id, this.key);
+  }
+
   static #derive(seed: Uint8Array): StoredKey {
-    const key = sha256(seed);
+    return StoredKey.#wrap(sha256(seed));
+  }
+
+  static #wrap(key: Uint8Array): StoredKey {
     return new StoredKey(bytesToHex(sha256(key).subarray(0, KEY_ID_BYTES)), key);
   }
 }

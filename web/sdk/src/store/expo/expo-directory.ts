@@ -1,5 +1,5 @@
 import type { SqlDatabase } from "../sqlite/sql-database.js";
-import { DISK_PAGE_BYTES, type FilePages, type StoreDirectory } from "../sqlite/store-directory.js";
+import { collectPages, type FilePages, type StoreDirectory } from "../sqlite/store-directory.js";
 import type { ExpoDirectoryEntry, ExpoFile, ExpoModules } from "./expo-modules.js";
 import { ExpoSqlite } from "./expo-sqlite.js";
 
@@ -40,26 +40,33 @@ export class ExpoDirectory implements StoreDirectory {
     return Promise.all((await this.#listFiles(firstKey, endKey)).map((file) => file.bytes()));
   }
 
-  async readPages(name: string): Promise<FilePages> {
-    const file = this.#getFile(name);
-    const content = new Uint8Array(file.size);
-    const failedOffsets = new Set<number>();
-    const handle = file.open();
+  async readPages(name: string, offset = 0, maxByteCount = Infinity): Promise<FilePages> {
+    const handle = this.#getFile(name).open();
     try {
-      for (let offset = 0; offset < content.length; offset += DISK_PAGE_BYTES) {
-        const length = Math.min(DISK_PAGE_BYTES, content.length - offset);
+      // `file.size` is 0 if the file cannot be read.
+      const byteCount = Math.min(maxByteCount, (handle.size ?? 0) - offset);
+      return await collectPages(offset, byteCount, (position, length) => {
+        handle.offset = position;
+        return handle.readBytes(length).catch(() => undefined);
+      });
+    } finally {
+      handle.close();
+    }
+  }
+
+  async overwritePages(
+    name: string,
+    pagesByOffset: ReadonlyMap<number, Uint8Array>,
+  ): Promise<void> {
+    const handle = this.#getFile(name).open();
+    try {
+      for (const [offset, page] of pagesByOffset) {
         handle.offset = offset;
-        const page = await handle.readBytes(length).catch(() => undefined);
-        if (page?.length === length) {
-          content.set(page, offset);
-        } else {
-          failedOffsets.add(offset);
-        }
+        await handle.writeBytes(page.slice());
       }
     } finally {
       handle.close();
     }
-    return { content, failedOffsets };
   }
 
   async write(values: ReadonlyMap<string, Uint8Array>): Promise<void> {

@@ -39,10 +39,15 @@ export interface ExpoDirectoryEntry {
 
 export interface ExpoFile {
   readonly uri: string;
-  readonly size: number;
   bytes(): Promise<Uint8Array>;
   write(content: Uint8Array): Promise<void>;
-  open(): { offset: number | null; readBytes(length: number): Promise<Uint8Array>; close(): void };
+  open(): {
+    readonly size: number | null;
+    offset: number | null;
+    readBytes(length: number): Promise<Uint8Array>;
+    writeBytes(bytes: Uint8Array): Promise<void>;
+    close(): void;
+  };
   move(destination: Pick<ExpoFile, "uri">, options: { overwrite: boolean }): Promise<void>;
   delete(): void;
 }

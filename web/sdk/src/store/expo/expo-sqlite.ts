@@ -7,6 +7,21 @@ import {
 } from "../sqlite/sql-database.js";
 import type { ExpoDatabase, ExpoModules, ExpoStatement } from "./expo-modules.js";
 
+/**
+ * `execSync` reports only SQLite's message, and so do other methods in some releases for Android.
+ * The first six are those of `sqlite3_errstr`. The others follow from a changed header or schema.
+ */
+const CODES_BY_MESSAGE: readonly (readonly [RegExp, number])[] = [
+  [/database or disk is full/, ResultCode.FULL],
+  [/disk I\/O error/, ResultCode.IOERR],
+  [/database is locked/, ResultCode.BUSY],
+  [/attempt to write a readonly database/, ResultCode.READONLY],
+  [/file is not a database/, ResultCode.NOTADB],
+  [/database disk image is malformed/, ResultCode.CORRUPT],
+  [/malformed database schema/, ResultCode.CORRUPT],
+  [/unsupported file format|no such (table|column)/, ResultCode.ERROR],
+];
+
 /** A connection of `expo-sqlite`, through its synchronous methods. */
 export class ExpoSqlite implements SqlDatabase {
   #connection: ExpoDatabase | undefined;
@@ -58,13 +73,17 @@ export class ExpoSqlite implements SqlDatabase {
   }
 }
 
-/** @param ioErrorCode what an I/O error means. The binding has only the primary code, as text */
+/** @param ioErrorCode what an I/O error means. The binding has at most the primary code */
 function callBinding<T>(call: () => T, ioErrorCode: number = ResultCode.IOERR): T {
   try {
     return call();
   } catch (cause) {
     const message = describeError(cause);
-    const resultCode = Number(/Error code (\d+)/.exec(message)?.[1] ?? ResultCode.ERROR);
+    const resultCode = Number(
+      /Error code (\d+)/.exec(message)?.[1] ??
+        CODES_BY_MESSAGE.find(([pattern]) => pattern.test(message))?.[1] ??
+        ResultCode.UNKNOWN,
+    );
     throw new SqliteError(message, resultCode === ResultCode.IOERR ? ioErrorCode : resultCode, {
       cause,
     });

@@ -3,11 +3,11 @@
  * because of bad sectors. Their unreadable pages can hold the only copy of an order, so what cannot
  * be identified stays until those pages are readable.
  */
-import { open } from "node:fs/promises";
-import { basename } from "node:path";
+import { basename, dirname } from "node:path";
 import { BinaryReader } from "@bufbuild/protobuf/wire";
+import { OUTBOX_KEY_PATTERN } from "../entry-records.js";
+import { NodeDirectory } from "../node/node-directory.js";
 import type { FileErasure } from "../sqlite/earlier-format.js";
-import { OUTBOX_KEY_PATTERN } from "../sqlite/replaced-files.js";
 import { DISK_PAGE_BYTES, type FilePages } from "../sqlite/store-directory.js";
 import {
   clearLeadingBlocks,
@@ -93,24 +93,20 @@ function clearTableChunks(table: Buffer): ByteRange[] {
   return last ? [clearLeadingBlocks(table, last)] : [];
 }
 
-async function overwriteChangedPages(
+function overwriteChangedPages(
   path: string,
   { content, failedOffsets }: FilePages,
   newContent: Buffer,
 ): Promise<void> {
-  const file = await open(path, "r+");
-  try {
-    for (let offset = 0; offset < content.length; offset += DISK_PAGE_BYTES) {
-      const page = newContent.subarray(offset, offset + DISK_PAGE_BYTES);
-      if (
-        !failedOffsets.has(offset) &&
-        !page.equals(content.subarray(offset, offset + DISK_PAGE_BYTES))
-      ) {
-        await file.write(page, 0, page.length, offset);
-      }
+  const changedPages = new Map<number, Uint8Array>();
+  for (let offset = 0; offset < content.length; offset += DISK_PAGE_BYTES) {
+    const page = newContent.subarray(offset, offset + DISK_PAGE_BYTES);
+    if (
+      !failedOffsets.has(offset) &&
+      !page.equals(content.subarray(offset, offset + DISK_PAGE_BYTES))
+    ) {
+      changedPages.set(offset, page);
     }
-    await file.sync();
-  } finally {
-    await file.close();
   }
+  return new NodeDirectory(dirname(path)).overwritePages(basename(path), changedPages);
 }

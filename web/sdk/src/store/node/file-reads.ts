@@ -1,6 +1,6 @@
 /** Reads of a file that can have bad sectors. */
 import { open, readFile, stat } from "node:fs/promises";
-import { DISK_PAGE_BYTES, type FilePages } from "../sqlite/store-directory.js";
+import { collectPages, type FilePages } from "../sqlite/store-directory.js";
 
 /** `readFile` takes the short read before a bad sector for the end of the file. This throws EIO. */
 export async function readWholeFile(path: string): Promise<Buffer> {
@@ -13,23 +13,20 @@ export async function readWholeFile(path: string): Promise<Buffer> {
   return content;
 }
 
-export async function readPages(path: string): Promise<FilePages> {
-  const whole = await readWholeFile(path).catch(ignoreIoError);
-  if (whole) {
-    return { content: whole, failedOffsets: new Set() };
-  }
+/** As `StoreDirectory.readPages`. */
+export async function readPages(
+  path: string,
+  offset = 0,
+  maxByteCount = Infinity,
+): Promise<FilePages> {
   const file = await open(path);
   try {
-    const content = Buffer.alloc((await file.stat()).size);
-    const failedOffsets = new Set<number>();
-    for (let offset = 0; offset < content.length; offset += DISK_PAGE_BYTES) {
-      const length = Math.min(DISK_PAGE_BYTES, content.length - offset);
-      const result = await file.read(content, offset, length, offset).catch(ignoreIoError);
-      if (result?.bytesRead !== length) {
-        failedOffsets.add(offset);
-      }
-    }
-    return { content, failedOffsets };
+    const byteCount = Math.min(maxByteCount, (await file.stat()).size - offset);
+    return await collectPages(offset, byteCount, async (position, length) => {
+      const content = new Uint8Array(length);
+      const result = await file.read(content, 0, length, position).catch(ignoreIoError);
+      return result && content.subarray(0, result.bytesRead);
+    });
   } finally {
     await file.close();
   }

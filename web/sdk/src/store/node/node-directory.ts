@@ -16,8 +16,23 @@ export class NodeDirectory implements StoreDirectory {
     return new NodeSqlite(join(this.directory, name));
   }
 
-  readPages(name: string): Promise<FilePages> {
-    return readPages(join(this.directory, name));
+  readPages(name: string, offset?: number, maxByteCount?: number): Promise<FilePages> {
+    return readPages(join(this.directory, name), offset, maxByteCount);
+  }
+
+  async overwritePages(
+    name: string,
+    pagesByOffset: ReadonlyMap<number, Uint8Array>,
+  ): Promise<void> {
+    const file = await open(join(this.directory, name), "r+");
+    try {
+      for (const [offset, page] of pagesByOffset) {
+        await file.write(page, 0, page.length, offset);
+      }
+      await file.sync();
+    } finally {
+      await file.close();
+    }
   }
 
   async renameFile(name: string, newName: string): Promise<void> {

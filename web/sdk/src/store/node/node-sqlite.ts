@@ -70,7 +70,7 @@ function callBinding<T>(call: () => T): T {
   try {
     return call();
   } catch (cause) {
-    const { sqliteExtendedCode = ResultCode.ERROR } = cause as { sqliteExtendedCode?: number };
+    const { sqliteExtendedCode = ResultCode.UNKNOWN } = cause as { sqliteExtendedCode?: number };
     throw new SqliteError(describeError(cause), sqliteExtendedCode, { cause });
   }
 }

@@ -6,14 +6,15 @@
 import { utf8ToBytes } from "@noble/hashes/utils.js";
 import { dequal } from "dequal";
 import { decodeUtf8 } from "../../wire/text-encoding.js";
+import { MAX_OUTAGE_MILLIS } from "../storage-errors.js";
 import { deleteFile, DISK_PAGE_BYTES, findFile, type StoreDirectory } from "./store-directory.js";
 
 export const COPY_NAME = "copy.tmp";
-const ORIGINAL_SUFFIX = ".unreadable";
+const UNREADABLE_SUFFIX = ".unreadable";
+/** The suffix of an original without bad sectors. */
+export const DAMAGED_SUFFIX = ".damaged";
 /** It has the time of the first of the consecutive opens whose reads have failed widely. */
 const OUTAGE_MARKER_NAME = "read-outage";
-/** A longer failure counts as bad sectors, however many pages it affects. */
-const MAX_OUTAGE_MILLIS = 10 * 60_000;
 
 /**
  * Replaces each file in `names` with a copy if it has bad sectors. A page counts as bad only if it
@@ -34,36 +35,62 @@ export function endOutage(directory: StoreDirectory): Promise<void> {
   return deleteFile(directory, OUTAGE_MARKER_NAME);
 }
 
-/** Returns the names of the originals that `replaceUnreadableFiles` has kept. */
+/** Returns the names of the files that `keepOriginal` has kept. */
 export async function listReplacedFiles(directory: StoreDirectory): Promise<string[]> {
-  return (await directory.listKeys()).filter((name) => name.endsWith(ORIGINAL_SUFFIX));
+  return (await directory.listKeys()).filter(
+    (name) => name.endsWith(UNREADABLE_SUFFIX) || name.endsWith(DAMAGED_SUFFIX),
+  );
+}
+
+/** Throws while `failureCount` unreadable pages of the file `name` count as a temporary outage. */
+export async function checkOutage(
+  directory: StoreDirectory,
+  name: string,
+  failureCount: number,
+  pageCount: number,
+): Promise<void> {
+  if (failureCount > Math.max(2, pageCount / 4) && !(await hasOutageExpired(directory))) {
+    throw new Error(`${failureCount} of the ${pageCount} pages of ${name} are unreadable`);
+  }
+}
+
+/**
+ * Gives a file that is about to be replaced a second name, which also keeps its bad sectors out of
+ * use. Call it once the disk has written and synced the replacement. It throws unless each page at
+ * `failedOffsets` fails again.
+ */
+export async function keepOriginal(
+  directory: StoreDirectory,
+  name: string,
+  failedOffsets: ReadonlySet<number>,
+): Promise<void> {
+  for (const offset of failedOffsets) {
+    if ((await directory.readPages(name, offset, DISK_PAGE_BYTES)).failedOffsets.size === 0) {
+      throw new Error(`reads of ${name} fail intermittently`);
+    }
+  }
+  // An earlier replacement can have been replaced too.
+  const usedNames = await listReplacedFiles(directory);
+  const suffix = failedOffsets.size > 0 ? UNREADABLE_SUFFIX : DAMAGED_SUFFIX;
+  let originalName = name + suffix;
+  while (usedNames.includes(originalName)) {
+    originalName += suffix;
+  }
+  await directory.linkFile(name, originalName);
 }
 
 async function replaceIfUnreadable(directory: StoreDirectory, name: string): Promise<void> {
   const { content, failedOffsets } = await directory.readPages(name);
-  const [failureCount, pageCount] = [
-    failedOffsets.size,
-    Math.ceil(content.length / DISK_PAGE_BYTES),
-  ];
-  if (failureCount === 0) {
+  if (failedOffsets.size === 0) {
     return;
   }
-  if (failureCount > Math.max(2, pageCount / 4) && !(await hasOutageExpired(directory))) {
-    throw new Error(`${failureCount} of the ${pageCount} pages of ${name} are unreadable`);
-  }
+  const pageCount = Math.ceil(content.length / DISK_PAGE_BYTES);
+  await checkOutage(directory, name, failedOffsets.size, pageCount);
   await directory.write(new Map([[COPY_NAME, content]]));
-  const copy = await directory.readPages(COPY_NAME);
-  if (!dequal(copy.content, (await directory.readPages(name)).content)) {
-    throw new Error(`reads of ${name} fail intermittently`);
+  if (!dequal(content, (await directory.readPages(COPY_NAME)).content)) {
+    throw new Error(`the copy of ${name} is unreadable`);
   }
-  // An earlier copy can have had bad sectors too.
-  const usedNames = await listReplacedFiles(directory);
-  let originalName = name + ORIGINAL_SUFFIX;
-  while (usedNames.includes(originalName)) {
-    originalName += ORIGINAL_SUFFIX;
-  }
-  // The second name also keeps the bad sectors out of use.
-  await directory.linkFile(name, originalName);
+  await keepOriginal(directory, name, failedOffsets);
   await directory.renameFile(COPY_NAME, name);
 }
 

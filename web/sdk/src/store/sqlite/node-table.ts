@@ -18,7 +18,7 @@ const SELECT_FRAMES = "SELECT CAST(group_concat(nodes.frame, '') AS BLOB), count
  * one that its keys name.
  */
 export class NodeTable {
-  constructor(private readonly database: SqlDatabase) {}
+  constructor(protected readonly database: SqlDatabase) {}
 
   createTable(): void {
     this.database.execute(`CREATE TABLE nodes (id BLOB NOT NULL, parent BLOB NOT NULL,

@@ -1,11 +1,15 @@
+import { isContentKey } from "../attachment-records.js";
 import { WriteInDoubtError } from "../storage-errors.js";
 import type { Batch } from "../storage.js";
-import { replaceUnreadableFiles } from "./bad-sectors.js";
+import { checkOutage, keepOriginal } from "./bad-sectors.js";
+import { FrameFile } from "./frame-file.js";
 import { RecordTable, salvageRecords, type FoundRecords } from "./record-table.js";
 import { ResultCode, SqliteError } from "./sql-database.js";
 import { deleteFile, type StoreDirectory } from "./store-directory.js";
+import { clearUnusedSpace } from "./unused-space.js";
 
 export const RECORD_FILE_NAME = "device.sqlite";
+const JOURNAL_NAME = `${RECORD_FILE_NAME}-journal`;
 const TEMPORARY_NAME = "new.sqlite";
 /**
  * With a write-ahead log, one damaged frame would silently drop all later commits. A journal that
@@ -41,21 +45,26 @@ export class RecordFile {
   async repair(): Promise<void> {
     // A kill during `replace` leaves it, with the size of the whole outbox.
     await deleteFile(this.directory, TEMPORARY_NAME);
-    try {
-      this.table.verify();
-    } catch (error) {
-      this.close();
-      // A changed header or schema causes a generic error, such as an unknown column.
-      const { ERROR, READONLY } = ResultCode;
-      if (!(error instanceof SqliteError && (error.isDamage || error.hasCode(ERROR, READONLY)))) {
-        throw error;
-      }
-      await replaceUnreadableFiles(this.directory, [RECORD_FILE_NAME]);
-      await this.replace(
-        salvageRecords((await this.directory.readPages(RECORD_FILE_NAME)).content),
-      );
+    // SQLite reports some failed reads as damage, and those can be temporary.
+    const failure = this.#findFailure() && this.#findFailure();
+    if (failure) {
+      await this.#salvage(failure);
     }
     this.hasLoss = this.table.readSummary().hasLoss;
+  }
+
+  /**
+   * Completes a repair that a kill has interrupted on a platform without links, and returns whether
+   * there was one. The database is missing, and `names` are those of all files.
+   */
+  async tryCompleteRepair(names: readonly string[]): Promise<boolean> {
+    const isInterrupted =
+      names.includes(TEMPORARY_NAME) &&
+      names.some((name) => name.startsWith(`${RECORD_FILE_NAME}.`));
+    if (isInterrupted) {
+      await this.#installReplacement();
+    }
+    return isInterrupted;
   }
 
   /**
@@ -70,7 +79,7 @@ export class RecordFile {
       const database = directory.openDatabase(TEMPORARY_NAME);
       try {
         database.execute(`PRAGMA page_size = 4096; ${PRAGMAS}; PRAGMA journal_mode = MEMORY`);
-        new RecordTable(database).createTables(found);
+        await new RecordTable(database).createTables(found);
       } finally {
         database.close();
       }
@@ -79,14 +88,30 @@ export class RecordFile {
       throw error;
     }
     await prepare?.();
-    this.close();
-    await deleteFile(directory, `${RECORD_FILE_NAME}-journal`);
-    await directory.renameFile(TEMPORARY_NAME, RECORD_FILE_NAME);
+    await this.#installReplacement();
   }
 
   /** Removes the bytes of all replaced records. Moving rows between pages leaves copies of them. */
   rewrite(): Promise<void> {
     return this.replace({ records: this.table.listRecords(), hasLoss: this.hasLoss });
+  }
+
+  /** As `rewrite`, without any free space. The file keeps its size. */
+  async clearInPlace(): Promise<void> {
+    // It also rolls back a failed write, so that nothing needs the journal.
+    this.table.verify();
+    this.close();
+    await deleteFile(this.directory, JOURNAL_NAME);
+    await clearUnusedSpace(this.directory, RECORD_FILE_NAME);
+  }
+
+  /** Adds free pages to the file for later writes, unless the disk lacks the space. */
+  tryAllocate(byteCount: number): void {
+    try {
+      this.table.allocate(byteCount);
+    } catch {
+      this.close();
+    }
   }
 
   /** Throws a `WriteInDoubtError` if the write has failed, and the next open can still find it. */
@@ -116,6 +141,42 @@ export class RecordFile {
     table?.database.close();
   }
 
+  async #installReplacement(): Promise<void> {
+    this.close();
+    await deleteFile(this.directory, JOURNAL_NAME);
+    await this.directory.renameFile(TEMPORARY_NAME, RECORD_FILE_NAME);
+  }
+
+  /** Returns a failure that damage or a bad sector can have caused, and throws any other. */
+  #findFailure(): SqliteError | undefined {
+    try {
+      this.table.verify();
+      return undefined;
+    } catch (error) {
+      this.close();
+      if (error instanceof SqliteError && (showsDamage(error) || error.hasCode(ResultCode.IOERR))) {
+        return error;
+      }
+      throw error;
+    }
+  }
+
+  /** The original stays if it has unreadable pages or attachments. */
+  async #salvage(failure: SqliteError): Promise<void> {
+    const { directory } = this;
+    const file = await FrameFile.scan(directory, RECORD_FILE_NAME);
+    const { failedOffsets, pageCount, versions } = file;
+    if (failedOffsets.size === 0 && !showsDamage(failure)) {
+      throw failure;
+    }
+    await checkOutage(directory, RECORD_FILE_NAME, failedOffsets.size, pageCount);
+    await this.replace(await salvageRecords(file), async () => {
+      if (failedOffsets.size > 0 || versions.some(({ key }) => isContentKey(key))) {
+        await keepOriginal(directory, RECORD_FILE_NAME, failedOffsets);
+      }
+    });
+  }
+
   /**
    * Returns whether a failed write has committed, and is durable now. That happens if only the last
    * sync of the journal has failed, and a further commit repeats it.
@@ -131,4 +192,9 @@ export class RecordFile {
     }
     return summary.writeNumber === writeNumber;
   }
+}
+
+/** A changed header or schema causes a generic error, such as an unknown column. */
+function showsDamage(error: SqliteError): boolean {
+  return error.isDamage || error.hasCode(ResultCode.ERROR, ResultCode.READONLY);
 }

@@ -67,33 +67,16 @@ export function decodeFrame(bytes: Uint8Array): Frame | undefined {
   };
 }
 
-/** Returns each version of a record whose frames are all in `file`, from the oldest write on. */
-export function findRecordVersions(file: Uint8Array): RecordVersion[] {
-  const versions = new Map<string, { first: Frame; payloads: Map<number, Uint8Array> }>();
-  for (const frame of findFrames(file)) {
-    const name = `${frame.writeNumber}/${frame.key}`;
-    const version = versions.get(name) ?? { first: frame, payloads: new Map<number, Uint8Array>() };
-    version.payloads.set(frame.part, frame.payload);
-    versions.set(name, version);
-  }
-  return [...versions.values()]
-    .filter(({ first, payloads }) => payloads.size === first.partCount)
-    .map(({ first: { key, writeNumber }, payloads }) => {
-      const parts = [...payloads].sort(([left], [right]) => left - right);
-      return { key, writeNumber, value: joinPayloads(parts.map(([, payload]) => payload)) };
-    })
-    .sort((left, right) => left.writeNumber - right.writeNumber);
-}
-
 export function joinPayloads(payloads: readonly Uint8Array[]): Uint8Array {
   const value = new Uint8Array(payloads.reduce((sum, { length }) => sum + length, 0));
   payloads.forEach((payload, part) => value.set(payload, part * MAX_PAYLOAD_BYTES));
   return value;
 }
 
-function* findFrames(file: Uint8Array): Generator<Frame> {
+/** Yields the intact frames in `file` that begin from `firstStart` up to but without `endStart`. */
+export function* findFrames(file: Uint8Array, firstStart: number, endStart: number) {
   const view = new DataView(file.buffer, file.byteOffset, file.length);
-  for (let start = 0; start + Offset.END <= file.length; start++) {
+  for (let start = firstStart; start < endStart && start + Offset.END <= file.length; start++) {
     const differentBits = view.getUint32(start) ^ MARKER;
     if ((differentBits & (differentBits - 1)) === 0) {
       const byteCount =
@@ -101,7 +84,7 @@ function* findFrames(file: Uint8Array): Generator<Frame> {
       const bytes = file.subarray(start, start + Math.min(byteCount, MAX_FRAME_BYTES));
       const frame = decodeFrame(bytes) ?? tryCorrectBit(bytes);
       if (frame) {
-        yield frame;
+        yield { frame, start, end: start + byteCount };
         start += byteCount - 1;
       }
     }

@@ -1,12 +1,15 @@
 import { utf8ToBytes } from "@noble/hashes/utils.js";
 import { decodeUtf8 } from "../../wire/text-encoding.js";
+import { isContentKey } from "../attachment-records.js";
 import type { Batch, StoredRecord } from "../storage.js";
-import { decodeFrame, encodeFrames, findRecordVersions, joinPayloads } from "./record-frames.js";
+import type { FrameFile } from "./frame-file.js";
+import { decodeFrame, encodeFrames, joinPayloads } from "./record-frames.js";
 import { ResultCode, SqliteError, type SqlDatabase } from "./sql-database.js";
 
 /** It is stored twice, which tells a newer schema from a changed byte. */
 const SCHEMA_VERSION = 1;
 const SUMMARY_KEY = "";
+const PADDING_KEY = "padding";
 /** Such a record names the last transaction of its store, so it reveals the loss of any other. */
 const STATE_KEY_PATTERN = /(^|\/)state$/;
 const LISTED_KEY_COUNT = 16;
@@ -20,7 +23,7 @@ interface Summary {
 }
 
 export interface FoundRecords {
-  readonly records: Iterable<StoredRecord>;
+  readonly records: Iterable<StoredRecord> | AsyncIterable<StoredRecord>;
   /** As `Storage.hasLostLastWrite`. */
   readonly hasLoss: boolean;
 }
@@ -33,14 +36,14 @@ export class RecordTable {
   constructor(readonly database: SqlDatabase) {}
 
   /** Fills an empty database. */
-  createTables({ records, hasLoss }: FoundRecords): void {
+  async createTables({ records, hasLoss }: FoundRecords): Promise<void> {
     this.database.execute(`BEGIN; PRAGMA user_version = ${SCHEMA_VERSION};
       PRAGMA application_id = ${SCHEMA_VERSION};
       CREATE TABLE copies (key TEXT NOT NULL, frame BLOB NOT NULL);
       CREATE TABLE records (key TEXT NOT NULL, part INTEGER NOT NULL, frame BLOB NOT NULL);
       CREATE UNIQUE INDEX records_by_key ON records (key, part)`);
     const stateWriteNumbers: Record<string, number> = {};
-    for (const { key, value } of records) {
+    for await (const { key, value } of records) {
       this.#insertRecord(key, value, 0, stateWriteNumbers);
     }
     this.#writeSummary({ writeNumber: 0, stateWriteNumbers, hasLoss });
@@ -96,6 +99,14 @@ export class RecordTable {
     return [...framesByKey].map(([key, frames]) => ({ key, value: joinFrames(key, frames) }));
   }
 
+  findRecord(key: string): Uint8Array | undefined {
+    return this.readRange(key, getNextKey(key))[0]?.value;
+  }
+
+  hasRecord(key: string): boolean {
+    return this.database.query("SELECT 1 FROM records WHERE key = ? LIMIT 1", key).length > 0;
+  }
+
   *listRecords(): Generator<StoredRecord> {
     for (let firstKey: string | undefined = ""; firstKey !== undefined;) {
       const page = this.readRange(firstKey, "\x7f", LISTED_KEY_COUNT);
@@ -123,6 +134,14 @@ export class RecordTable {
       }
     }
     this.#writeSummary({ writeNumber, stateWriteNumbers: numbers, hasLoss });
+    this.database.execute("COMMIT");
+  }
+
+  /** Leaves free pages of about `byteCount` bytes. If it fails, the transaction can still be open. */
+  allocate(byteCount: number): void {
+    this.database.execute("BEGIN IMMEDIATE");
+    this.database.run("INSERT INTO copies VALUES (?, zeroblob(?))", PADDING_KEY, byteCount);
+    this.#replaceCopy(PADDING_KEY, []);
     this.database.execute("COMMIT");
   }
 
@@ -161,16 +180,21 @@ export function getNextKey(key: string): string {
   return `${key}\x01`;
 }
 
-/** Returns the newest intact version of each record in a damaged database `file`. */
-export function salvageRecords(file: Uint8Array): FoundRecords {
-  const versions = new Map(findRecordVersions(file).map((version) => [version.key, version]));
+/** Returns the newest intact version of each record in a damaged database, except attachments. */
+export async function salvageRecords(file: FrameFile): Promise<FoundRecords> {
+  const versions = file.newestByKey;
   const stored = versions.get(SUMMARY_KEY);
-  versions.delete(SUMMARY_KEY);
-  const summary = stored && decodeSummary(stored.value);
+  const summary = stored && decodeSummary((await file.readRecord(stored)).value);
   const hasAllStates = Object.entries(summary?.stateWriteNumbers ?? {}).every(
     ([key, writeNumber]) => (versions.get(key)?.writeNumber ?? -1) >= writeNumber,
   );
-  return { records: [...versions.values()], hasLoss: !summary || summary.hasLoss || !hasAllStates };
+  const copied = [...versions.values()].filter(
+    ({ key }) => key !== SUMMARY_KEY && !isContentKey(key),
+  );
+  return {
+    records: file.readRecords(copied),
+    hasLoss: !summary || summary.hasLoss || !hasAllStates,
+  };
 }
 
 function decodeSummary(value: Uint8Array): Summary {

@@ -1,12 +1,13 @@
 import { sha256 } from "@noble/hashes/sha2.js";
 import { bytesToHex } from "@noble/hashes/utils.js";
+import { isOutboxKey, OUTBOX_KEY_PATTERN } from "../entry-records.js";
 import type { StoredRecord } from "../storage.js";
-import { COPY_NAME, listReplacedFiles } from "./bad-sectors.js";
-import type { EarlierFormat, FileErasure } from "./earlier-format.js";
-import { encodeFrames, findRecordVersions } from "./record-frames.js";
+import { COPY_NAME, DAMAGED_SUFFIX, listReplacedFiles } from "./bad-sectors.js";
+import type { EarlierFormat } from "./earlier-format.js";
+import { FrameFile } from "./frame-file.js";
+import { encodeFrames } from "./record-frames.js";
 import { deleteFile, type StoreDirectory } from "./store-directory.js";
 
-export const OUTBOX_KEY_PATTERN = /(^|\/)(entry|verdict)\//;
 /** A file with the outbox records that an erasure has copied from a replaced file. */
 const EXTRACT_SUFFIX = ".extracted";
 /** It is in the name of each file that has frames. The others are of the earlier format. */
@@ -14,23 +15,63 @@ const FRAMES_INFIX = ".sqlite";
 /** An empty file that exists while an erasure waits for unreadable pages. */
 const MARKER_NAME = "erasure-pending";
 
+/** The content of attachments in the database that has replaced the files. */
+export interface CurrentContent {
+  /** Returns those of `keys` that are chunks which the store uses, and the database lacks. */
+  selectMissingKeys(keys: Iterable<string>): Promise<string[]>;
+  writeChunk(chunk: StoredRecord): Promise<void>;
+}
+
 /**
- * The files that were replaced because of bad sectors. Their unreadable pages can hold the only copy
- * of an order, so an erasure keeps them until those pages are readable.
+ * The files that a repair has replaced. Their unreadable pages can hold the only copy of an order,
+ * so an erasure keeps them until those pages are readable. They also keep the content of their
+ * attachments, which a repair would need as much free space to copy.
  */
 export class ReplacedFiles {
+  /** The files that `findChunk` searches. */
+  #scans: Promise<FrameFile[]> | undefined;
+
   constructor(
     private readonly directory: StoreDirectory,
     private readonly earlierFormat: EarlierFormat | undefined,
+    private readonly content: CurrentContent,
   ) {}
 
   /** Returns each version of an outbox record that is readable now. */
   async readRecords(): Promise<StoredRecord[]> {
-    const names = [...(await this.#listExtracts()), ...(await listReplacedFiles(this.directory))];
-    const reads = names.map(async (name) =>
-      this.#decodeRecords(name, (await this.directory.readPages(name)).content),
-    );
-    return (await Promise.all(reads)).flat();
+    const records = [];
+    for (const name of [
+      ...(await this.#listExtracts()),
+      ...(await listReplacedFiles(this.directory)),
+    ]) {
+      records.push((await this.#readFile(name)).records);
+    }
+    return records.flat();
+  }
+
+  /** Returns a chunk of an attachment that was saved before a repair. */
+  async findChunk(key: string): Promise<Uint8Array | undefined> {
+    for (const file of await this.#scanDatabases()) {
+      const version = file.newestByKey.get(key);
+      if (version) {
+        return (await file.readRecord(version)).value;
+      }
+    }
+    return undefined;
+  }
+
+  /** Deletes the files that were kept only for attachments which the store has released since. */
+  async deleteUnused(): Promise<void> {
+    const names = await listReplacedFiles(this.directory);
+    for (const name of names.filter((each) => each.endsWith(DAMAGED_SUFFIX))) {
+      const file = (await this.#scanDatabases()).find((each) => each.name === name);
+      if (
+        file?.failedOffsets.size === 0 &&
+        (await this.content.selectMissingKeys(file.newestByKey.keys())).length === 0
+      ) {
+        await this.#deleteFile(name);
+      }
+    }
   }
 
   /** @param isForced whether to delete the files even if their unreadable pages can hold an order */
@@ -53,9 +94,7 @@ export class ReplacedFiles {
 
   /** Deletes the extracts, unless they have an outbox record of a store with another `keyPrefix`. */
   async tryDeleteExtracts(keyPrefix: string): Promise<boolean> {
-    const isOwn = ({ key }: StoredRecord) =>
-      ["entry/", "verdict/"].some((kind) => key.startsWith(keyPrefix + kind));
-    if (!(await this.readRecords()).every(isOwn)) {
+    if (!(await this.readRecords()).every(({ key }) => isOutboxKey(key, keyPrefix))) {
       return false;
     }
     for (const name of await this.#listExtracts()) {
@@ -65,17 +104,22 @@ export class ReplacedFiles {
   }
 
   async #eraseFile(name: string, isForced: boolean): Promise<void> {
-    const pages = await this.directory.readPages(name);
-    const { canHideOrder, overwritePages }: FileErasure = this.#findEarlierFormat(
-      name,
-    )?.planErasure(name, pages) ?? {
-      canHideOrder: pages.failedOffsets.size > 0,
-    };
-    const erase =
-      isForced || !canHideOrder ? () => deleteFile(this.directory, name) : overwritePages;
+    const { records, canHideOrder, overwritePages, frameFile } = await this.#readFile(name);
+    const erase = isForced || !canHideOrder ? () => this.#deleteFile(name) : overwritePages;
     if (erase) {
-      await this.#writeExtract(this.#decodeRecords(name, pages.content));
+      await this.#writeExtract(records);
+      if (frameFile) {
+        await this.#copyChunks(frameFile);
+      }
       await erase();
+    }
+  }
+
+  async #copyChunks(file: FrameFile): Promise<void> {
+    const keys = new Set(await this.content.selectMissingKeys(file.newestByKey.keys()));
+    const versions = [...file.newestByKey.values()].filter(({ key }) => keys.has(key));
+    for await (const chunk of file.readRecords(versions)) {
+      await this.content.writeChunk(chunk);
     }
   }
 
@@ -92,14 +136,38 @@ export class ReplacedFiles {
     }
   }
 
-  #decodeRecords(name: string, content: Uint8Array): StoredRecord[] {
-    const records =
-      this.#findEarlierFormat(name)?.decodeRecords(name, content) ?? findRecordVersions(content);
-    return records.filter(({ key }) => OUTBOX_KEY_PATTERN.test(key));
+  /** Returns the outbox records of a file, and its `FileErasure`. */
+  async #readFile(name: string) {
+    const isOutboxRecord = ({ key }: { key: string }) => OUTBOX_KEY_PATTERN.test(key);
+    if (this.earlierFormat && !name.includes(FRAMES_INFIX)) {
+      const pages = await this.directory.readPages(name);
+      const records = this.earlierFormat.decodeRecords(name, pages.content).filter(isOutboxRecord);
+      return { records, ...this.earlierFormat.planErasure(name, pages), frameFile: undefined };
+    }
+    const frameFile = await FrameFile.scan(this.directory, name);
+    const records = [];
+    for await (const record of frameFile.readRecords(frameFile.versions.filter(isOutboxRecord))) {
+      records.push(record);
+    }
+    const canHideOrder = frameFile.failedOffsets.size > 0;
+    return { records, canHideOrder, overwritePages: undefined, frameFile };
   }
 
-  #findEarlierFormat(name: string): EarlierFormat | undefined {
-    return name.includes(FRAMES_INFIX) ? undefined : this.earlierFormat;
+  #scanDatabases(): Promise<FrameFile[]> {
+    const scanFiles = async () => {
+      const names = await listReplacedFiles(this.directory);
+      const databases = names.filter((name) => name.includes(FRAMES_INFIX));
+      return Promise.all(databases.map((name) => FrameFile.scan(this.directory, name)));
+    };
+    return (this.#scans ??= scanFiles().catch((error: unknown) => {
+      this.#scans = undefined;
+      throw error;
+    }));
+  }
+
+  async #deleteFile(name: string): Promise<void> {
+    await deleteFile(this.directory, name);
+    this.#scans = undefined;
   }
 
   async #listExtracts(): Promise<string[]> {

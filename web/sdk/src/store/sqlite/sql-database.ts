@@ -17,6 +17,8 @@ export interface SqlDatabase {
 
 /** The codes of https://sqlite.org/rescode.html that the store tells apart. */
 export const ResultCode = {
+  /** Not a code of SQLite: the binding has not reported one. */
+  UNKNOWN: 0,
   ERROR: 1,
   BUSY: 5,
   READONLY: 8,

@@ -3,7 +3,8 @@ import { drawKey, formatKey, ROOT_ID, type NodeId } from "../../model/ids.js";
 import { ChildIndexes } from "../../query/child-indexes.js";
 import { EMPTY_ROOT, type EncodedNode } from "../../wire/encoded-node.js";
 import type { ChangedIds, Replica } from "../replica.js";
-import { NodeTable } from "./node-table.js";
+import { openNodeTable } from "./earlier-node-table.js";
+import type { NodeTable } from "./node-table.js";
 import type { ReplicaFile } from "./replica-files.js";
 import { VersionTable } from "./version-table.js";
 
@@ -21,7 +22,7 @@ export class SqliteReplica implements Replica {
   /** Whether it is closed, or its file can be ahead of the store's state. It must be loaded again. */
   isOutdated = false;
   #file: ReplicaFile;
-  #table: NodeTable;
+  #openedTable: NodeTable | undefined;
   #isClosed = false;
   /** The check begins anywhere, so that short runs of a program reach all nodes too. */
   readonly #firstVerifiedId = formatKey(drawKey());
@@ -32,7 +33,11 @@ export class SqliteReplica implements Replica {
 
   constructor(file: ReplicaFile) {
     this.#file = file;
-    this.#table = new NodeTable(file.database);
+  }
+
+  /** The first call reads the schema, and can fail like any read. */
+  get #table(): NodeTable {
+    return (this.#openedTable ??= openNodeTable(this.#file.database));
   }
 
   get file(): ReplicaFile {
@@ -105,7 +110,7 @@ export class SqliteReplica implements Replica {
   replaceFile(file: ReplicaFile, changedIds: ChangedIds): void {
     this.close();
     this.#file = file;
-    this.#table = new NodeTable(file.database);
+    this.#openedTable = undefined;
     this.#isClosed = this.isOutdated = this.hasFailed = false;
     this.indexes.update(changedIds);
   }

@@ -1,4 +1,5 @@
 import { describeError, NomadtreeError } from "../../model/errors.js";
+import { isContentKey, selectUsedContentKeys } from "../attachment-records.js";
 import { formatCacheName } from "../chunk-cache.js";
 import { LocalLocks } from "../local-locks.js";
 import { isOutOfSpace, RESERVE_NAME, SpaceReserve } from "../space-reserve.js";
@@ -14,7 +15,6 @@ import { COPY_NAME, endOutage } from "./bad-sectors.js";
 import type { EarlierFormat } from "./earlier-format.js";
 import { NativeReplicaFiles } from "./native-replica-files.js";
 import { RECORD_FILE_NAME, RecordFile } from "./record-file.js";
-import { getNextKey } from "./record-table.js";
 import { ReplacedFiles } from "./replaced-files.js";
 import type { ReplicaFiles } from "./replica-files.js";
 import { ResultCode, SqliteError, type SqlDatabase } from "./sql-database.js";
@@ -25,6 +25,8 @@ const LOCK_NAME = "LOCK";
 /** An empty directory that tells a lost database from a new one. LevelDB cannot replace it. */
 export const MARKER_NAME = "CURRENT";
 const FILE_LOCK = "file";
+/** A block of the reserve, less the pages of a save and its journal. */
+const ALLOCATED_BYTES = 96 << 10;
 
 /**
  * A directory with the records in `device.sqlite`, and each cache and replica in a subdirectory.
@@ -45,7 +47,16 @@ export class SqliteStorage extends LocalLocks implements Storage {
     this.#records = new RecordFile(directory);
     this.#reserve = new SpaceReserve(directory.getSubdirectory(RESERVE_NAME));
     this.#copies = directory.getSubdirectory("copies");
-    this.#replacedFiles = new ReplacedFiles(directory, earlierFormat);
+    this.#replacedFiles = new ReplacedFiles(directory, earlierFormat, {
+      selectMissingKeys: (keys) =>
+        this.#runOnFile(({ table }) =>
+          selectUsedContentKeys(keys, (key) => table.findRecord(key)).filter(
+            (key) => !table.hasRecord(key),
+          ),
+        ),
+      writeChunk: ({ key, value }) =>
+        this.write(new Map([[key, value]]), undefined, { isSave: true, hasAttachments: true }),
+    });
   }
 
   /** @param name of the storage, for an error message */
@@ -65,9 +76,7 @@ export class SqliteStorage extends LocalLocks implements Storage {
           await this.#reserve.runOpen(() => this.#openRecords());
         });
       // The next open repeats it after a failure.
-      if (await this.hasPendingErasure()) {
-        await this.#replacedFiles.erase().catch(() => undefined);
-      }
+      await this.#cleanUpReplacedFiles().catch(() => undefined);
       await this.#reserve.tryRefill();
       return this;
     } catch (cause) {
@@ -89,7 +98,8 @@ export class SqliteStorage extends LocalLocks implements Storage {
   }
 
   async read(key: string): Promise<Uint8Array | undefined> {
-    return (await this.readRange(key, getNextKey(key)))[0];
+    const value = await this.#runOnFile(({ table }) => table.findRecord(key));
+    return value ?? (isContentKey(key) ? this.#replacedFiles.findChunk(key) : undefined);
   }
 
   readRange(firstKey: string, endKey: string, maxCount?: number): Promise<Uint8Array[]> {
@@ -99,12 +109,17 @@ export class SqliteStorage extends LocalLocks implements Storage {
   }
 
   write(batch: Batch, _precondition?: Precondition, options?: WriteOptions): Promise<void> {
-    return this.#runOnFile((file) =>
-      this.#reserve.runWrite(
-        () => Promise.resolve(batch).then((values) => file.write(values)),
-        options,
-      ),
-    );
+    return this.#runOnFile(async (file) => {
+      let attemptCount = 0;
+      await this.#reserve.runWrite(() => {
+        attemptCount++;
+        return Promise.resolve(batch).then((values) => file.write(values));
+      }, options);
+      if (attemptCount > 1 && options?.isSave) {
+        // Another program would take the rest of the block that the reserve has released.
+        file.tryAllocate(ALLOCATED_BYTES);
+      }
+    });
   }
 
   getCache(name: string): Cache {
@@ -132,7 +147,14 @@ export class SqliteStorage extends LocalLocks implements Storage {
   }
 
   async eraseDeleted(isForced = false): Promise<void> {
-    await this.#runOnFile((file) => this.#reserve.runWrite(() => file.rewrite()));
+    await this.#runOnFile((file) =>
+      file.rewrite().catch((error: unknown) => {
+        if (!isOutOfSpace(error)) {
+          throw error;
+        }
+        return file.clearInPlace();
+      }),
+    );
     await this.#reserve.runWrite(() => this.#replacedFiles.erase(isForced));
   }
 
@@ -161,7 +183,11 @@ export class SqliteStorage extends LocalLocks implements Storage {
   async #openRecords(): Promise<void> {
     const { directory, earlierFormat } = this;
     const names = await directory.listKeys();
-    if (!names.includes(RECORD_FILE_NAME)) {
+    if (!names.includes(LOCK_NAME)) {
+      // A new database would replace the one that the listing has omitted.
+      throw new Error("its files cannot be listed");
+    }
+    if (!names.includes(RECORD_FILE_NAME) && !(await this.#records.tryCompleteRepair(names))) {
       const found = await earlierFormat?.readStore();
       await (found
         ? this.#records.replace(found, async () => earlierFormat?.blockEarlierSdks())
@@ -173,6 +199,11 @@ export class SqliteStorage extends LocalLocks implements Storage {
     if (!names.includes(MARKER_NAME)) {
       await directory.getSubdirectory(MARKER_NAME).write(new Map());
     }
+  }
+
+  async #cleanUpReplacedFiles(): Promise<void> {
+    const files = this.#replacedFiles;
+    await ((await files.isErasurePending()) ? files.erase() : files.deleteUnused());
   }
 
   async #eraseReplicas(): Promise<void> {

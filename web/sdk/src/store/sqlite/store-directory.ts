@@ -7,6 +7,7 @@ export const DISK_PAGE_BYTES = 4096;
 export interface FilePages {
   /** It has zeros for each unreadable page. */
   readonly content: Uint8Array;
+  /** From the start of the file. */
   readonly failedOffsets: ReadonlySet<number>;
 }
 
@@ -18,13 +19,45 @@ export interface StoreDirectory extends ListableCache {
   /** Opens or creates the database in the file `name`. The directory exists. */
   openDatabase(name: string): SqlDatabase;
 
-  readPages(name: string): Promise<FilePages>;
+  /** Reads up to `maxByteCount` bytes from `offset`, which begins a page. The default is all. */
+  readPages(name: string, offset?: number, maxByteCount?: number): Promise<FilePages>;
+
+  /** Writes each page at its offset, and syncs the file if the platform can. */
+  overwritePages(name: string, pagesByOffset: ReadonlyMap<number, Uint8Array>): Promise<void>;
 
   /** Replaces the file `newName`, atomically and durably. */
   renameFile(name: string, newName: string): Promise<void>;
 
   /** Gives the file a second name, or renames it if the file system has no links. */
   linkFile(name: string, newName: string): Promise<void>;
+}
+
+/**
+ * Reads `byteCount` bytes of a file from `offset`, page by page if that fails.
+ *
+ * @param readBytes returns undefined or fewer bytes after an I/O error
+ */
+export async function collectPages(
+  offset: number,
+  byteCount: number,
+  readBytes: (offset: number, byteCount: number) => Promise<Uint8Array | undefined>,
+): Promise<FilePages> {
+  const failedOffsets = new Set<number>();
+  const whole = byteCount > 0 ? await readBytes(offset, byteCount) : new Uint8Array();
+  if (whole && whole.length >= byteCount) {
+    return { content: whole, failedOffsets };
+  }
+  const content = new Uint8Array(byteCount);
+  for (let start = 0; start < byteCount; start += DISK_PAGE_BYTES) {
+    const length = Math.min(DISK_PAGE_BYTES, byteCount - start);
+    const page = await readBytes(offset + start, length);
+    if (page?.length === length) {
+      content.set(page, start);
+    } else {
+      failedOffsets.add(offset + start);
+    }
+  }
+  return { content, failedOffsets };
 }
 
 /** Does nothing if the file is missing. */

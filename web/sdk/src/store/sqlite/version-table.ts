@@ -32,6 +32,10 @@ export class VersionTable {
     changedIds: ReadonlySet<NodeId> | "all",
     states: MessageInitShape<typeof FileVersionSchema> = {},
   ): void {
+    if (this.#hasEarlierFormat()) {
+      this.database.execute("DROP TABLE versions");
+      this.createTable();
+    }
     const encodeRecord = (message: MessageInitShape<typeof FileVersionSchema>) =>
       addChecksum(toBinary(FileVersionSchema, create(FileVersionSchema, message)));
     const [[formerCount] = [0]] = this.database.query<[number]>(
@@ -67,6 +71,9 @@ export class VersionTable {
 
   /** Returns what the versions after `version` have changed. */
   readChangedIds(version: number): ChangedIds {
+    if (this.#hasEarlierFormat()) {
+      return this.findLast(version + 1) ? "all" : [];
+    }
     const rows = this.database.query<[number, Uint8Array | null]>(
       "SELECT version, CAST(changed_ids AS BLOB) FROM versions WHERE version > ? ORDER BY version",
       version,
@@ -81,6 +88,12 @@ export class VersionTable {
       );
     }
     return lists.flat();
+  }
+
+  /** Format 4 had only the columns `version` and `record`. */
+  #hasEarlierFormat(): boolean {
+    const sql = "SELECT 1 FROM sqlite_schema WHERE name = 'versions' AND sql LIKE '%changed_ids%'";
+    return this.database.query(sql).length === 0;
   }
 
   #countRetainedIds(): number {
