@@ -11,12 +11,15 @@ import { createDirectory, createSecret, listFilesWithText } from "./store-files.
 
 /** In expo-sqlite 59, `execSync` throws SQLite's bare message. Other errors have the primary code. */
 function callSqlite<T>(call: () => T, hasCode = true): T {
+  let failure;
   try {
     return call();
-  } catch (cause) {
-    const { resultCode, message } = cause as SqliteError;
-    throw new Error(hasCode ? `Error code ${resultCode & 0xff}: ${message}` : message, { cause });
+  } catch (error) {
+    failure = error as SqliteError;
   }
+  // A `cause` would reveal the code.
+  const { resultCode, message } = failure;
+  throw new Error(hasCode ? `Error code ${resultCode & 0xff}: ${message}` : message);
 }
 
 class Entry {
@@ -115,13 +118,13 @@ test.for<[string, (file: string) => Promise<void>]>([
   expect(await syncDevice(restarted)).toEqual(["committed"]);
 });
 
-/** Makes the next `count` calls of `execSync` whose statements have `text` fail. */
+/** Makes the next `count` calls of `execSync` whose statements end with `text` fail. */
 function failStatements(text: string, error: SqliteError, count: number): void {
   const execute = Reflect.get(NodeSqlite.prototype, "execute");
   const spy = vi.spyOn(NodeSqlite.prototype, "execute");
   onTestFinished(() => spy.mockRestore());
   spy.mockImplementation(function (this: NodeSqlite, sql) {
-    if (sql.includes(text) && count-- > 0) {
+    if (sql.endsWith(text) && count-- > 0) {
       throw error;
     }
     execute.call(this, sql);
@@ -142,7 +145,7 @@ test.for(["disk I/O error", "out of memory"])("starts no repair after '%s'", asy
   await rep.close();
   const getInode = () => fs.statSync(join(directory, "device.sqlite")).ino;
   const formerInode = getInode();
-  failStatements("PERSIST", new SqliteError(message, ResultCode.IOERR), 2);
+  failStatements("secure_delete = ON", new SqliteError(message, ResultCode.IOERR), 2);
 
   await expect(openStorage()).rejects.toThrow(message);
 
