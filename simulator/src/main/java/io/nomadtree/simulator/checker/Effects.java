@@ -24,6 +24,8 @@ final class Effects {
         Write fallback = new Write(entry, index, OperationKind.SET, set.getNode(), false);
         tree.writeField(fallback, tree.getNode(set.getNode()), set.getField(), set.getValue());
       }
+    }
+    if (outcome.runsFallback() || operation.getIsErased()) {
       return;
     }
 

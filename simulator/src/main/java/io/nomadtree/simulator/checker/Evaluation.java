@@ -247,6 +247,9 @@ final class Evaluation {
 
   private Operation evaluateSet(SetField set) throws InapplicableException {
     ModelNode node = requireLive(findGranted(set.getNode(), null, Permission.WRITE));
+    if (operation.getIsErased()) {
+      return operation;
+    }
     Fact fact = Fact.ofField(node.getId(), set.getField());
     Value newValue = resolveValue(set.getValue());
     Value value = node.getField(set.getField()).getValue();

@@ -67,6 +67,13 @@ record FieldOperation(Operation operation, ByteString nodeId, String field, Valu
     return Fact.ofField(nodeId, field);
   }
 
+  /** Returns whether it is an expect, or an add with bounds. */
+  boolean isGuard() {
+    return operation.hasExpect()
+        || !ModelValues.isAbsent(getMin())
+        || !ModelValues.isAbsent(getMax());
+  }
+
   boolean isOverwrite() {
     return operation.hasSet() || operation.hasRepoint();
   }
@@ -80,6 +87,9 @@ record FieldOperation(Operation operation, ByteString nodeId, String field, Valu
 
   /** Returns why an add, max, min or expect fails on {@code value}, or null. */
   @Nullable GuardFailure checkValue(Value value) {
+    if (operation.getIsErased()) {
+      return isGuard() ? GuardFailure.PREDICATE_FALSE : null;
+    }
     if (operation.hasExpect()) {
       boolean isTrue =
           operation.getExpect().hasEquals()
@@ -95,6 +105,9 @@ record FieldOperation(Operation operation, ByteString nodeId, String field, Valu
 
   /** Returns -1 or 1 if the operation breaks its lower or upper bound on {@code value}, or 0. */
   int getBrokenSide(Value value) {
+    if (operation.getIsErased()) {
+      return 0;
+    }
     Value result = applyTo(value);
     if (ModelValues.areComparable(result, getMin()) && ModelValues.compare(result, getMin()) < 0) {
       return -1;
@@ -106,7 +119,7 @@ record FieldOperation(Operation operation, ByteString nodeId, String field, Valu
 
   /** Returns the new value, which is {@code value} itself if it has another type. */
   Value applyTo(Value value) {
-    if (operation.hasExpect() || !acceptsType(value)) {
+    if (operation.hasExpect() || operation.getIsErased() || !acceptsType(value)) {
       return value;
     }
     if (isOverwrite() || ModelValues.isAbsent(value)) {

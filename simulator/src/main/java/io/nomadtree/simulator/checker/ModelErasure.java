@@ -1,7 +1,6 @@
 package io.nomadtree.simulator.checker;
 
 import com.google.protobuf.ByteString;
-import io.nomadtree.protocol.Add;
 import io.nomadtree.protocol.Expect;
 import io.nomadtree.protocol.Field;
 import io.nomadtree.protocol.Insert;
@@ -21,7 +20,7 @@ import java.util.Set;
  * @param rewrittenTimeNanos no read that starts later returns an erased value
  */
 record ModelErasure(ErasureEvent event, Set<ByteString> nodes, long rewrittenTimeNanos) {
-  private static final Value FALSE_EXPECTATION = Value.newBuilder().setText("(erased)").build();
+  private static final Value PLACEHOLDER = Value.newBuilder().setText("(erased)").build();
 
   static ModelErasure of(HistoryEvent event) {
     return new ModelErasure(
@@ -55,9 +54,11 @@ record ModelErasure(ErasureEvent event, Set<ByteString> nodes, long rewrittenTim
   }
 
   boolean isRedactedGuard(Operation operation) {
-    Expect expect = operation.getExpect();
-    return expect.getEquals().equals(FALSE_EXPECTATION)
-        && erasesField(expect.getNode(), expect.getField());
+    if (!operation.getIsErased()) {
+      return false;
+    }
+    FieldOperation access = FieldOperation.of(operation);
+    return erasesField(access.nodeId(), access.field());
   }
 
   boolean hasErasedValue(ModelNode node) {
@@ -105,27 +106,24 @@ record ModelErasure(ErasureEvent event, Set<ByteString> nodes, long rewrittenTim
     if (!erasesField(access.nodeId(), access.field()) || !holdsValue(access.operation())) {
       return;
     }
-    Add add = operation.getAdd();
-    if (operation.hasExpect()) {
-      operation.getExpectBuilder().clearMin().clearMax().setEquals(FALSE_EXPECTATION);
-    } else if (add.getMin().isEmpty() && add.getMax().isEmpty()) {
-      operation.setSet(
-          SetField.newBuilder()
-              .setNode(access.nodeId())
-              .setField(access.field())
-              .setValue(ModelValues.ABSENT)
-              .setObserved(ModelValues.ABSENT));
-    } else {
-      Expect.Builder expect =
-          operation
-              .getExpectBuilder()
-              .setNode(access.nodeId())
-              .setField(access.field())
-              .setEquals(FALSE_EXPECTATION)
-              .addAllOtherwise(otherwise);
-      if (add.hasPredictsFallback()) {
-        expect.setPredictsFallback(add.getPredictsFallback());
+    SetField.Builder set = SetField.newBuilder().setNode(access.nodeId()).setField(access.field());
+    operation.setIsErased(true);
+    switch (operation.getKindCase()) {
+      case SET ->
+          operation.setSet(set.setValue(ModelValues.ABSENT).setObserved(ModelValues.ABSENT));
+      case REPOINT -> {
+        set.getValueBuilder().getReferenceBuilder().setNode(access.nodeId());
+        operation.setRepoint(set.setObserved(ModelValues.ABSENT));
       }
+      case MAX -> operation.setMax(set.setValue(PLACEHOLDER));
+      case MIN -> operation.setMin(set.setValue(PLACEHOLDER));
+      case ADD -> {
+        operation.getAddBuilder().setDelta("0");
+        if (access.isGuard()) {
+          operation.getAddBuilder().setMin("1").setMax("0");
+        }
+      }
+      default -> operation.getExpectBuilder().clearMin().clearMax().setEquals(PLACEHOLDER);
     }
   }
 

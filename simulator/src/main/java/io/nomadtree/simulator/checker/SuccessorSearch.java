@@ -54,6 +54,9 @@ final class SuccessorSearch {
   /** {@code nodeId} is the node that the operation creates or acts on, after forwarding. */
   private void checkWrites(ByteString nodeId, Evaluation evaluation) {
     Stream<ByteString> passedIds = evaluation.getCounterparts().stream().map(ModelNode::getId);
+    if (operation.getIsErased()) {
+      return;
+    }
     switch (operation.getKindCase()) {
       case ENSURE -> {
         checkNotEnded(nodeId);
