@@ -104,6 +104,7 @@ export interface Operation {
   fields?: Record<string, Value>;
   value?: Value;
   delta?: Value;
+  erased?: true;
   min?: Value;
   max?: Value;
   equals?: Value;

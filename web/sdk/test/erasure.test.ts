@@ -60,5 +60,9 @@ test("an erasure leaves no copy in the store's files, and a late order commits",
   expect(readField(reopened, acme, "phone")).toBeUndefined();
   expect(readField(reopened, acme, "total")).toBe("5");
   expect(readField(reopened, bolt, "phone")).toBe("1");
-  expect(reopened.getRefusals()).toHaveLength(1);
+  expect(
+    reopened.getRefusals().map(({ transaction }) => reopened.previewRetry(transaction.id)),
+  ).toMatchObject([
+    [{ failure: "VALUE_ERASED", operation: { isErased: true }, consentToken: undefined }],
+  ]);
 });

@@ -46,6 +46,7 @@ function listArguments(operation: Operation): [string, Value][] {
       target === undefined ? operation.value : { ref: target, pinned, pinnedTimestamp },
     ],
     [`${field} +=`, operation.delta],
+    [`${field} is erased:`, operation.erased],
     [`${field} equals`, operation.equals],
     [`${field} ≥`, operation.min],
     [`${field} ≤`, operation.max],

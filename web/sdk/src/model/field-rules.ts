@@ -7,9 +7,13 @@ export type FieldFailure = "WRONG_TYPE" | "BOUND_BROKEN" | "PREDICATE_FALSE";
 
 /** Returns why `operation` fails on the value `current`, or undefined if its guard holds. */
 export function findFieldFailure(
-  operation: FieldOperation,
+  operation: FieldOperation & { readonly isErased?: true },
   current: Value,
 ): FieldFailure | undefined {
+  if (operation.isErased) {
+    const hasBounds = operation.op === "add" && (operation.min ?? operation.max) !== undefined;
+    return operation.op === "expect" || hasBounds ? "PREDICATE_FALSE" : undefined;
+  }
   switch (operation.op) {
     case "add": {
       const number = current ?? Decimal.ZERO;

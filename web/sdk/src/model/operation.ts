@@ -109,6 +109,8 @@ export type Operation = (
 ) & {
   /** A retry copied it, so it overwrites or discards only what equals its observed properties. */
   readonly isReplayed?: boolean | undefined;
+  /** An erasure has replaced its operands with placeholders, so it writes nothing. */
+  readonly isErased?: true;
 };
 
 /** Returns the node that an `insert` or `ensure` yields, or undefined for other kinds. */

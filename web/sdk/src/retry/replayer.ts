@@ -203,6 +203,15 @@ class Attempt {
       this.#formerId = findCreatedNode(original.id, index, operation);
       if (replacements?.has(index)) {
         checkSynchronous(replacements.get(index)?.(builder));
+      } else if (operation.isErased) {
+        this.#conflicts.push({
+          operationIndex: index,
+          operation: this.#mapNodes(operation),
+          failure: "VALUE_ERASED",
+          message: "an erasure has removed its value, so skip or replace it",
+          current: {},
+          consentToken: undefined,
+        });
       } else {
         const renamed = renamer?.renameFields(operation, index) ?? operation;
         // The feed takes a replayed resolve for that of an earlier attempt.

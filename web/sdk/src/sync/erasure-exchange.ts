@@ -121,7 +121,12 @@ export class ErasureExchange {
       homeKey: this.request.homeKey,
       epoch,
       skipDownload: true,
-      erasures: { revision, records, hasUnerasableCopy: this.request.erasures?.hasUnerasableCopy },
+      erasures: {
+        revision,
+        records,
+        knowsErasedOperations: true,
+        hasUnerasableCopy: this.request.erasures?.hasUnerasableCopy,
+      },
     });
     const body = toBinary(api.SyncRequestSchema, request);
     const call = { ...this.call, uploadMillis: this.link.getUploadMillis(body.length) };

@@ -29,7 +29,9 @@ export function applyEffect(
   commitTimestamp: Timestamp,
 ): void {
   if ("field" in operation) {
-    writeField(overlay, operation);
+    if (!operation.isErased) {
+      writeField(overlay, operation);
+    }
   } else if (operation.op === "insert" || operation.op === "ensure") {
     if (createdNode) {
       overlay.markPositioned(createdNode);

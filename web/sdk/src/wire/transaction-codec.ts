@@ -39,6 +39,7 @@ export function encodeTransaction(transaction: Transaction, position: QueuePosit
     operations: transaction.operations.map((operation) => ({
       kind: encodeKind(operation),
       isReplayed: operation.isReplayed,
+      isErased: operation.isErased,
     })),
     metadata,
     firstAttempt: mapDefined(transaction.firstAttempt, encodeTransactionId),
@@ -63,17 +64,34 @@ export function decodeForeignTransaction(message: wire.Transaction): Transaction
 }
 
 export function decodeTransaction(message: wire.Transaction): Transaction {
-  const { label, businessKey, deviceTimeMillis } = message.metadata ?? create(wire.MetadataSchema);
+  const { label, businessKey, deviceTimeMillis, isRedacted } =
+    message.metadata ?? create(wire.MetadataSchema);
   return {
     id: decodeTransactionId(message.id),
     base: toTimestamp(message.base),
-    operations: message.operations.map((operation) =>
-      operation.isReplayed ? { ...decodeKind(operation), isReplayed: true } : decodeKind(operation),
-    ),
+    operations: message.operations.map((operation) => decodeOperation(operation, isRedacted)),
     metadata: { label, businessKey, deviceTimeMillis: Number(deviceTimeMillis) },
     firstAttempt: mapDefined(message.firstAttempt, decodeTransactionId),
     redirects: decodeRedirects(message.redirects),
   };
+}
+
+function decodeOperation(message: wire.Operation, isRedacted: boolean): Operation {
+  const operation = message.isReplayed
+    ? { ...decodeKind(message), isReplayed: true }
+    : decodeKind(message);
+  return message.isErased || (isRedacted && isErasedByRelease04(message))
+    ? { ...operation, isErased: true }
+    : operation;
+}
+
+/** That release left a removal that has observed no value, or an expect of a placeholder. */
+function isErasedByRelease04({ kind }: wire.Operation): boolean {
+  if (kind.case === "set") {
+    const { value, observation } = kind.value;
+    return !value?.kind.case && observation.case === "observed" && !observation.value.kind.case;
+  }
+  return kind.case === "expect" && kind.value.equals?.kind.value === "(erased)";
 }
 
 export function encodeRedirects(redirects: Transaction["redirects"] = []) {

@@ -65,8 +65,11 @@ public final class FieldRules {
     if (field == null) {
       return null;
     }
+    Add add = operation.getAdd();
+    if (operation.getIsErased()) {
+      return checkErasedGuard(field.kind, !add.getMin().isEmpty() || !add.getMax().isEmpty());
+    }
     if (operation.hasAdd()) {
-      Add add = operation.getAdd();
       return checkGuard(
           field.kind, field.operand, null, toBound(add.getMin()), toBound(add.getMax()), current);
     }
@@ -78,6 +81,11 @@ public final class FieldRules {
         expect.hasMin() ? expect.getMin() : null,
         expect.hasMax() ? expect.getMax() : null,
         current);
+  }
+
+  /** The condition of an erased operation is unknown, so it counts as false. */
+  public static @Nullable GuardFailure checkErasedGuard(OperationKind kind, boolean hasBounds) {
+    return kind == OperationKind.EXPECT || hasBounds ? GuardFailure.PREDICATE_FALSE : null;
   }
 
   private static @Nullable Value toBound(String decimal) {

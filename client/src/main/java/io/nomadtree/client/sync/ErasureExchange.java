@@ -65,7 +65,7 @@ final class ErasureExchange {
   @Nullable SyncRequest createRequest(int maxBytes) {
     ErasureNotice current = Objects.requireNonNull(notice);
     Set<Long> keys = new HashSet<>(current.getPlacementKeysList());
-    ErasureState.Builder erasures = ErasureState.newBuilder();
+    ErasureState.Builder erasures = ErasureState.newBuilder().setKnowsErasedOperations(true);
     try {
       nextSequence =
           state.addErasureCandidates(

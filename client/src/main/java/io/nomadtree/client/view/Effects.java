@@ -40,7 +40,9 @@ final class Effects {
     }
     FieldOperation fieldOperation = FieldRules.getFieldOperation(operation);
     if (fieldOperation != null) {
-      writeField(fieldOperation);
+      if (!operation.getIsErased()) {
+        writeField(fieldOperation);
+      }
     } else if (createdNode != null && operation.hasInsert()) {
       insertNode(operation.getInsert(), createdNode, commitTimestamp);
     } else if (createdNode != null) {

@@ -160,6 +160,19 @@ final class CanonicalInput {
     return isPresent;
   }
 
+  /** As {@link #readBooleanField}, for a field number from 16 to 2047, whose tag has two bytes. */
+  boolean readWideBooleanField(int fieldNumber) {
+    int tag = fieldNumber << WIRE_TYPE_BITS | WireFormat.WIRETYPE_VARINT;
+    if (limit - position < 2
+        || bytes[position] != (byte) (tag | 0x80)
+        || bytes[position + 1] != tag >> 7) {
+      return false;
+    }
+    position += 2;
+    require(readBoolean());
+    return true;
+  }
+
   int readUint32Field(int fieldNumber) {
     if (!acceptVarint(fieldNumber)) {
       return 0;

@@ -82,6 +82,7 @@ public sealed interface DecodedOperation {
    * @param otherwise the sets of its fallback
    * @param predictsFallback null if the author made no prediction
    * @param validFrom 0, or the {@code valid_from} that an expect requires of its node
+   * @param isErased whether its operands are placeholders, so that it writes nothing
    */
   record FieldAccess(
       OperationKind kind,
@@ -95,7 +96,8 @@ public sealed interface DecodedOperation {
       List<FieldAccess> otherwise,
       @Nullable Boolean predictsFallback,
       long validFrom,
-      boolean isReplayed)
+      boolean isReplayed,
+      boolean isErased)
       implements DecodedOperation {
     public boolean isOverwrite() {
       return kind == OperationKind.SET || kind == OperationKind.REPOINT;
@@ -107,7 +109,9 @@ public sealed interface DecodedOperation {
 
     /** See {@link FieldRules#checkGuard(Operation, Value)}. */
     public @Nullable GuardFailure checkGuard(Value current) {
-      return FieldRules.checkGuard(kind, operand, expected, min, max, current);
+      return isErased
+          ? FieldRules.checkErasedGuard(kind, min != null || max != null)
+          : FieldRules.checkGuard(kind, operand, expected, min, max, current);
     }
 
     /** Returns whether a set or repoint observed {@code value}. */

@@ -118,7 +118,8 @@ public record DecodedTransaction(
         otherwise,
         access.predictsFallback(),
         access.validFrom(),
-        access.isReplayed());
+        access.isReplayed(),
+        access.isErased());
   }
 
   private static <T extends MessageLite> T copyMessage(T message, Parser<T> parser) {

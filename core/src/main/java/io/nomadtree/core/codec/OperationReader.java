@@ -94,10 +94,11 @@ final class OperationReader {
     if (kind == null || kind.getNumber() == 0 || !input.acceptDelimited(kind.getNumber())) {
       return readOther(start);
     }
-    // The flag follows the content, whose constructor needs it.
+    // The flags follow the content, whose constructor needs them.
     int contentStart = input.getPosition();
     input.skipContent();
     boolean isReplayed = input.readBooleanField(Operation.IS_REPLAYED_FIELD_NUMBER);
+    boolean isErased = input.readWideBooleanField(Operation.IS_ERASED_FIELD_NUMBER);
     input.requireEnd();
     int end = input.getPosition();
     input.setPosition(contentStart);
@@ -106,9 +107,9 @@ final class OperationReader {
         switch (kind) {
           case INSERT -> readInsert(index, isReplayed);
           case ENSURE -> readEnsure(isReplayed);
-          case SET, REPOINT, MAX, MIN -> readSet(kind, isReplayed);
-          case ADD -> readAdd(isReplayed);
-          case EXPECT -> readExpect(isReplayed);
+          case SET, REPOINT, MAX, MIN -> readSet(kind, isReplayed, isErased);
+          case ADD -> readAdd(isReplayed, isErased);
+          case EXPECT -> readExpect(isReplayed, isErased);
           default -> null;
         };
     if (operation == null) {
@@ -116,11 +117,15 @@ final class OperationReader {
     }
     input.exitMessage(outerLimit);
     input.setPosition(end);
+    require(
+        !isErased || operation instanceof DecodedOperation.FieldAccess,
+        "is_erased needs an operation on a field");
     return operation != null ? operation : readOther(start);
   }
 
   private DecodedOperation readOther(int start) {
     input.readBooleanField(Operation.IS_REPLAYED_FIELD_NUMBER);
+    input.readWideBooleanField(Operation.IS_ERASED_FIELD_NUMBER);
     input.requireEnd();
     Operation operation = input.parseMessage(KNOWN_FIELDS_PARSER, start);
 
@@ -189,7 +194,8 @@ final class OperationReader {
     return new DecodedOperation.Ensuring(NodeId.ofEnsured(parent, name), parent, name, isReplayed);
   }
 
-  private DecodedOperation.FieldAccess readSet(OperationKind kind, boolean isReplayed) {
+  private DecodedOperation.FieldAccess readSet(
+      OperationKind kind, boolean isReplayed, boolean isErased) {
     NodeId node = readNode(SetField.NODE_FIELD_NUMBER);
     String field = readFieldName(SetField.FIELD_FIELD_NUMBER);
     Value value =
@@ -217,10 +223,11 @@ final class OperationReader {
         List.of(),
         null,
         0,
-        isReplayed);
+        isReplayed,
+        isErased);
   }
 
-  private DecodedOperation readAdd(boolean isReplayed) {
+  private DecodedOperation readAdd(boolean isReplayed, boolean isErased) {
     NodeId node = readNode(Add.NODE_FIELD_NUMBER);
     String field = readFieldName(Add.FIELD_FIELD_NUMBER);
     Value delta = readDecimal(Add.DELTA_FIELD_NUMBER);
@@ -241,10 +248,11 @@ final class OperationReader {
         readOtherwise(Add.OTHERWISE_FIELD_NUMBER),
         readPrediction(Add.PREDICTS_FALLBACK_FIELD_NUMBER),
         /* validFrom= */ 0,
-        isReplayed);
+        isReplayed,
+        isErased);
   }
 
-  private DecodedOperation readExpect(boolean isReplayed) {
+  private DecodedOperation readExpect(boolean isReplayed, boolean isErased) {
     NodeId node = readNode(Expect.NODE_FIELD_NUMBER);
     String field = readFieldName(Expect.FIELD_FIELD_NUMBER);
     Value expected = readValue(Expect.EQUALS_FIELD_NUMBER, Limits.MAX_DECIMAL_LENGTH);
@@ -267,7 +275,8 @@ final class OperationReader {
         readOtherwise(Expect.OTHERWISE_FIELD_NUMBER),
         readPrediction(Expect.PREDICTS_FALLBACK_FIELD_NUMBER),
         input.readFixed64Field(Expect.VALID_FROM_FIELD_NUMBER),
-        isReplayed);
+        isReplayed,
+        isErased);
   }
 
   private List<DecodedOperation.FieldAccess> readOtherwise(int fieldNumber) {
@@ -277,7 +286,8 @@ final class OperationReader {
     List<DecodedOperation.FieldAccess> sets = new ArrayList<>(1);
     while (input.acceptDelimited(fieldNumber)) {
       int outerLimit = input.enterMessage();
-      DecodedOperation.FieldAccess set = readSet(OperationKind.SET, false);
+      DecodedOperation.FieldAccess set =
+          readSet(OperationKind.SET, /* isReplayed= */ false, /* isErased= */ false);
       input.exitMessage(outerLimit);
       require(
           defect != null || isInsertedEarlier.test(set.node()),

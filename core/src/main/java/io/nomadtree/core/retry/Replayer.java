@@ -1,6 +1,7 @@
 package io.nomadtree.core.retry;
 
 import io.nomadtree.core.Claims;
+import io.nomadtree.core.ErasedOperations;
 import io.nomadtree.core.FieldRules;
 import io.nomadtree.core.Hashes;
 import io.nomadtree.core.Hex;
@@ -220,6 +221,15 @@ public final class Replayer {
         Consumer<Amendments.Appender> replacement = amendments.replacements.get(index);
         if (replacement != null) {
           replacement.accept(this::appendAmendment);
+        } else if (ErasedOperations.isErased(original, operation)) {
+          conflicts.add(
+              new RetryConflict(
+                  index,
+                  mapNodes(operation),
+                  GuardFailure.VALUE_ERASED,
+                  describeFailure(GuardFailure.VALUE_ERASED),
+                  RetryConflict.Current.NONE,
+                  null));
         } else {
           // Resolutions.getOldestAttempt takes a replayed resolve for that of an earlier attempt.
           boolean isAddedResolve =
@@ -404,6 +414,7 @@ public final class Replayer {
     return switch (failure) {
       case SUCCESSOR_CONFLICT ->
           "work that had followed it before the restore has already written the same data";
+      case VALUE_ERASED -> "an erasure has removed its value, so skip or replace it";
       case VALUE_CHANGED -> "it would overwrite a value that its author did not observe";
       case POSITION_CHANGED ->
           "it would overwrite a parent or name that its author did not observe";

@@ -86,13 +86,17 @@ public final class RuleChecker {
 
   /** Checks a set, repoint, max or min, or one set of an {@code otherwise} list. */
   public void checkWrite(OperationKind kind, NodeId node, String field, Value value) {
-    OperationKind permission = kind == OperationKind.REPOINT ? OperationKind.SET : kind;
-    for (FieldConstraint constraint : checkFieldAccess(permission, node, field)) {
+    for (FieldConstraint constraint : checkFieldAccess(kind, node, field)) {
       checkProblem(constraint, node, constraint.findValueProblem(value));
     }
     if (Values.isAbsent(value) && !compiled.getSource().getIsForAdministrator()) {
       checkNotRenamed(node, field);
     }
+  }
+
+  /** Checks the seals and the permission of a write whose operand is erased. */
+  public void checkErasedWrite(OperationKind kind, NodeId node, String field) {
+    checkFieldAccess(kind, node, field);
   }
 
   /** Checks a removal that is no migration. It would leave the value under the new name. */
@@ -217,8 +221,12 @@ public final class RuleChecker {
     }
     checkUnsealed(node, rules);
     if (rules.isRestricted()) {
+      OperationKind permission = kind == OperationKind.REPOINT ? OperationKind.SET : kind;
       checkPermitted(
-          rules, tree.isInsertedByTransaction(node) ? OperationKind.INSERT : kind, node, field);
+          rules,
+          tree.isInsertedByTransaction(node) ? OperationKind.INSERT : permission,
+          node,
+          field);
     }
     FieldEntry entry = rules.findField(field);
     if (entry != null && entry.copyRule != null) {

@@ -7,6 +7,7 @@ import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.OperationKind;
 import io.nomadtree.server.auth.Grants;
 import io.nomadtree.server.commit.PathGrants.Position;
+import io.nomadtree.server.shard.GrantedNames;
 import io.nomadtree.server.tree.Header;
 import io.nomadtree.server.tree.NodeHistory;
 import io.nomadtree.server.tree.Writer;
@@ -43,6 +44,7 @@ final class Authorizer implements AccessCheck {
   private final PathGrants atArrival;
 
   private final CurrentAncestors ancestors;
+  private final GrantedNames grantedNames;
 
   private PinnedGrants pinned = PinnedGrants.NONE;
 
@@ -80,6 +82,7 @@ final class Authorizer implements AccessCheck {
     this.facts = facts;
     this.needs = needs;
     this.ancestors = ancestors;
+    grantedNames = new GrantedNames(upload.state().getStore());
     atCommit =
         new PathGrants(upload.grants(), node -> getLastPosition(node, getCurrentHistory(node)));
     atArrival = new PathGrants(upload.grants(), this::findRecentPosition);
@@ -182,10 +185,7 @@ final class Authorizer implements AccessCheck {
   boolean allowsPastRead(NodeId parent, String name, long timestamp) {
     if (pastGrants.isEmpty() || timestamp != pastTimestamp) {
       Function<NodeId, @Nullable Position> positions =
-          node -> {
-            Header header = getPastHeader(node, timestamp);
-            return new Position(header.parent(), header.name());
-          };
+          node -> toPosition(node, getPastHeader(node, timestamp));
       pastTimestamp = timestamp;
       PathGrants current = new PathGrants(upload.grants(), positions);
       Grants recorded = pinned.grants();
@@ -338,7 +338,11 @@ final class Authorizer implements AccessCheck {
     }
     Header header =
         (cached != null ? cached : ancestors.getLockedHistory(node, timestamp)).getAt(timestamp);
-    return header == null ? null : new Position(header.parent(), header.name());
+    return header == null ? null : toPosition(node, header);
+  }
+
+  private Position toPosition(NodeId node, Header header) {
+    return new Position(header.parent(), grantedNames.getName(node, header));
   }
 
   private void clearStaleMemos() {
@@ -363,7 +367,7 @@ final class Authorizer implements AccessCheck {
 
     Header header = history.getAt(base);
     if (header != null) {
-      return new Position(header.parent(), header.name());
+      return toPosition(node, header);
     }
     Header creation = history.headers().getFirst();
     ChainLink link = findProvenLink(creation.writer());
@@ -372,7 +376,7 @@ final class Authorizer implements AccessCheck {
     }
     NodeId parent = getRequestedParent(link, creation);
 
-    return new Position(parent, creation.name());
+    return new Position(parent, grantedNames.getName(node, creation));
   }
 
   /** With an inherited base, the author can have moved a node that another one created since. */
@@ -381,7 +385,7 @@ final class Authorizer implements AccessCheck {
       Writer writer = header.writer();
       ChainLink link = writer.kind() == OperationKind.MOVE ? findProvenLink(writer) : null;
       if (link != null) {
-        return new Position(getRequestedParent(link, header), header.name());
+        return new Position(getRequestedParent(link, header), grantedNames.getName(node, header));
       }
     }
     return null;
@@ -413,7 +417,7 @@ final class Authorizer implements AccessCheck {
       return null;
     }
     header = header == null ? tree.getHeader(node) : header;
-    return new Position(header.parent(), header.name());
+    return toPosition(node, header);
   }
 
   NodeHistory getAncestorHistory(NodeId node, long timestamp) {

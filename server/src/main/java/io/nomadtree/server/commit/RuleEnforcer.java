@@ -68,7 +68,7 @@ final class RuleEnforcer implements TreeEffects {
     }
     clearStalePaths();
     if (renamedFields != null) {
-      if (isRenamed(cell) && !isMigration(cell, access)) {
+      if (!access.isErased() && isRenamed(cell) && !isMigration(cell, access)) {
         addIfRenamed(
             access.node(),
             cell.name(),
@@ -86,6 +86,18 @@ final class RuleEnforcer implements TreeEffects {
       }
       return;
     }
+    if (!access.isErased()) {
+      checkAccess(cell, access);
+    } else if (access.kind() != OperationKind.EXPECT) {
+      checker.checkErasedWrite(access.kind(), cell.node(), cell.name());
+    }
+    for (int i = 0; i < access.otherwise().size(); i++) {
+      DecodedOperation.FieldAccess set = access.otherwise().get(i);
+      checker.checkWrite(OperationKind.SET, set.node(), set.field(), set.operand());
+    }
+  }
+
+  private void checkAccess(Cell cell, DecodedOperation.FieldAccess access) {
     if (isAdministrator && isRemoval(access) && isRenamed(cell) && !isMigration(cell, access)) {
       checker.checkNotRenamed(cell.node(), cell.name());
     }
@@ -95,10 +107,6 @@ final class RuleEnforcer implements TreeEffects {
               cell.node(), cell.name(), access.operand(), access.min(), access.max());
       case EXPECT -> checker.checkExpect(cell.node(), cell.name());
       default -> checker.checkWrite(access.kind(), cell.node(), cell.name(), access.operand());
-    }
-    for (int i = 0; i < access.otherwise().size(); i++) {
-      DecodedOperation.FieldAccess set = access.otherwise().get(i);
-      checker.checkWrite(OperationKind.SET, set.node(), set.field(), set.operand());
     }
   }
 

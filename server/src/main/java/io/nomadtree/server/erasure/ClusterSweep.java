@@ -4,11 +4,14 @@ import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.server.proto.ErasureProgress;
 import io.nomadtree.server.proto.ErasureRequest;
 import io.nomadtree.server.proto.ErasureResponse;
+import io.nomadtree.server.proto.FormerNames;
+import io.nomadtree.server.proto.NodeInspection;
 import io.nomadtree.server.proto.ShardEntry;
 import io.nomadtree.server.proto.ShardWrites;
 import io.nomadtree.server.proto.StoredErasure;
 import io.nomadtree.server.proto.SweepJob;
 import io.nomadtree.server.proto.SweepResult;
+import io.nomadtree.server.redaction.Redaction;
 import io.nomadtree.server.rpc.ClusterVersion;
 import io.nomadtree.server.rpc.ShardRouter;
 import io.nomadtree.server.shard.Leadership;
@@ -21,6 +24,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +33,8 @@ import org.jspecify.annotations.Nullable;
  * the scheduler of the root's shard.
  */
 final class ClusterSweep {
+  private static final int MAX_NAMED_NODES_PER_REQUEST = 10_000;
+
   private final Leadership leadership;
   private final ErasureRegistry registry;
   private final ErasureCalls calls;
@@ -69,7 +75,7 @@ final class ClusterSweep {
               planned ->
                   planned.getErasureIdsCount() == 0
                       ? CompletableFuture.<Void>completedFuture(null)
-                      : saveJob(planned),
+                      : startJob(planned),
               leadership)
           .thenApply(_ -> false);
     }
@@ -93,8 +99,38 @@ final class ClusterSweep {
             leadership);
   }
 
-  private CompletableFuture<Void> saveJob(@Nullable SweepJob next) {
+  private CompletableFuture<Void> startJob(SweepJob planned) {
     checkVersion(calls.router());
+    return registry
+        .runInOrder(
+            planned.getIsCheck() ? List.<Long>of() : planned.getErasureIdsList(),
+            id ->
+                retainGrantedNames(
+                    registry.loadRedaction(registry.getErasure(id)), planned.getId()))
+        .thenComposeAsync(_ -> saveJob(planned), leadership);
+  }
+
+  private CompletableFuture<Void> retainGrantedNames(Redaction redaction, long timestamp) {
+    NodeInspection query =
+        NodeInspection.newBuilder().setTimestamp(timestamp).setListsNames(true).build();
+    return registry.runInOrder(
+        redaction.listNodes().stream()
+            .filter(redaction::erasesName)
+            .gather(Gatherers.windowFixed(MAX_NAMED_NODES_PER_REQUEST))
+            .toList(),
+        nodes ->
+            calls
+                .inspectNodes(nodes, query)
+                .thenCompose(
+                    inspected -> {
+                      FormerNames.Builder names = FormerNames.newBuilder();
+                      inspected.values().forEach(each -> names.addAllNames(each.getNamesList()));
+                      return calls.callAll(
+                          ErasureRequest.newBuilder().setRetainGrantedNames(names));
+                    }));
+  }
+
+  private CompletableFuture<Void> saveJob(@Nullable SweepJob next) {
     ShardWrites.Builder writes = ShardWrites.newBuilder();
     if (next == null) {
       ShardState.addDelete(writes, KeySpace.SWEEP_JOB.getPrefix());

@@ -15,8 +15,10 @@ import io.nomadtree.server.proto.ErasureDocument;
 import io.nomadtree.server.proto.ErasureMark;
 import io.nomadtree.server.proto.ErasureRequest;
 import io.nomadtree.server.proto.ErasureResponse;
+import io.nomadtree.server.proto.FormerName;
 import io.nomadtree.server.proto.LaggingStores;
 import io.nomadtree.server.proto.NodeInspection;
+import io.nomadtree.server.proto.ShardEntry;
 import io.nomadtree.server.proto.StoredErasure;
 import io.nomadtree.server.proto.StoredTransaction;
 import io.nomadtree.server.proto.UploadRequest;
@@ -26,6 +28,7 @@ import io.nomadtree.server.retention.PartitionMaintainer;
 import io.nomadtree.server.retention.Pruner;
 import io.nomadtree.server.rpc.Futures;
 import io.nomadtree.server.rpc.ShardRouter;
+import io.nomadtree.server.shard.GrantedNames;
 import io.nomadtree.server.shard.Leadership;
 import io.nomadtree.server.shard.ReadGate;
 import io.nomadtree.server.shard.ShardKeys;
@@ -92,7 +95,7 @@ public final class ErasureService {
     this.awaitsRestore = awaitsRestore;
     registry = new ErasureRegistry(leadership);
     copies = new ErasureCopies(leadership, registry);
-    filter = new UploadFilter(registry);
+    filter = new UploadFilter(registry, node.router());
     sweeper = new Sweeper(leadership, registry, shard, node.purger::clearCaches);
     purgePreparer = new PurgePreparer(leadership);
   }
@@ -100,7 +103,14 @@ public final class ErasureService {
   /** Returns whether a shard serves {@code request} while it awaits the tail of a restore. */
   public static boolean isPartOfRestore(ErasureRequest request) {
     return switch (request.getKindCase()) {
-      case RESTORE_DOCUMENT, APPLY_AFTER_RESTORE, INSTALL, SWEEP, READ_RESOLUTION -> true;
+      case RESTORE_DOCUMENT,
+          APPLY_AFTER_RESTORE,
+          INSTALL,
+          INSPECT,
+          RETAIN_GRANTED_NAMES,
+          SWEEP,
+          READ_RESOLUTION ->
+          true;
       default -> false;
     };
   }
@@ -192,6 +202,9 @@ public final class ErasureService {
         ClusterSweep.checkVersion(node.router());
         yield CompletableFuture.completedFuture(sweeper.pollJob(request.getSweep()).toBuilder());
       }
+      case RETAIN_GRANTED_NAMES ->
+          retainGrantedNames(request.getRetainGrantedNames().getNamesList())
+              .thenApply(_ -> response);
       case PREPARE_PURGE ->
           purgePreparer.preparePurge(request.getPreparePurge()).thenApply(response::setIsDone);
       case LIST_DEVICES ->
@@ -222,6 +235,13 @@ public final class ErasureService {
         .getProgressBuilder()
         .setEpoch(leadership.getState().getEpochs().getCurrent());
     return registrationsById.computeIfAbsent(id, _ -> registry.installDocument(registered.build()));
+  }
+
+  private CompletableFuture<Void> retainGrantedNames(List<FormerName> names) {
+    return readOnBulkPool(
+            () -> new GrantedNames(leadership.getState().getStore()).createPuts(names))
+        .thenComposeAsync(
+            writes -> leadership.append(ShardEntry.newBuilder().setWrites(writes)), leadership);
   }
 
   private ErasureResponse.Builder addReport(ErasureResponse.Builder response, long id) {

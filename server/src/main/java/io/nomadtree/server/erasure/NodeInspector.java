@@ -10,6 +10,7 @@ import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.server.proto.InspectedNode;
 import io.nomadtree.server.proto.NodeInspection;
 import io.nomadtree.server.proto.ReferenceWrite;
+import io.nomadtree.server.redaction.Redaction;
 import io.nomadtree.server.shard.Leadership;
 import io.nomadtree.server.shard.ReadGate;
 import io.nomadtree.server.tree.Cell;
@@ -82,6 +83,16 @@ record NodeInspector(Leadership leadership, ReadGate gate) {
           .node()
           .getFieldsList()
           .forEach(field -> addField(field, result));
+    }
+    for (Header version : request.getListsNames() ? history.headers() : List.<Header>of()) {
+      if (!version.name().isEmpty() && !Redaction.isErasedName(node, version.name())) {
+        result
+            .addNamesBuilder()
+            .setNode(node.toBytes())
+            .setTimestamp(version.writer().timestamp())
+            .setOperationIndex(version.writer().operationIndex())
+            .setName(version.name());
+      }
     }
     for (String field : request.getProbedFieldsList()) {
       Cell cell = new Cell(node, field);

@@ -17,6 +17,7 @@ import io.nomadtree.server.redaction.Redaction;
 import io.nomadtree.server.rpc.Futures;
 import io.nomadtree.server.rpc.KeyRange;
 import io.nomadtree.server.shard.ChunkCodec;
+import io.nomadtree.server.shard.GrantedNames;
 import io.nomadtree.server.shard.Leadership;
 import io.nomadtree.server.shard.ShardKeys;
 import io.nomadtree.server.shard.ShardState;
@@ -102,7 +103,9 @@ final class Sweeper {
             .admitAll(job.getId())
             .thenComposeAsync(_ -> shard.coordinator().awaitQueuedUploads(), leadership)
             .thenComposeAsync(_ -> rewriteAllChunks(redactor), leadership);
-    if (!job.getIsCheck()) {
+    if (job.getIsCheck()) {
+      steps = steps.thenComposeAsync(_ -> deleteGrantedNames(redactions), leadership);
+    } else {
       steps =
           steps
               .thenComposeAsync(
@@ -198,6 +201,13 @@ final class Sweeper {
                     : saveProgress(
                         progress.toBuilder().setPosition(next), ShardWrites.newBuilder()),
             leadership);
+  }
+
+  /** A check begins once every device has uploaded its work from before the erasures. */
+  private CompletableFuture<Void> deleteGrantedNames(List<Redaction> redactions) {
+    return appendWrites(
+        new GrantedNames(leadership.getState().getStore())
+            .createDeletes(node -> redactions.stream().anyMatch(each -> each.erasesName(node))));
   }
 
   /** A forced rejoin of an earlier release can have left names there. */

@@ -3,6 +3,7 @@ package io.nomadtree.server.erasure;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.WireFormat;
+import io.nomadtree.core.ErasedOperations;
 import io.nomadtree.protocol.ErasureNotice;
 import io.nomadtree.protocol.Operation;
 import io.nomadtree.protocol.OutboxRecord;
@@ -13,6 +14,8 @@ import io.nomadtree.server.proto.UploadRequest;
 import io.nomadtree.server.proto.UploadResponse;
 import io.nomadtree.server.redaction.Redaction;
 import io.nomadtree.server.redaction.TransactionRedactor;
+import io.nomadtree.server.rpc.ClusterVersion;
+import io.nomadtree.server.rpc.ShardRouter;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.LinkedHashSet;
@@ -21,7 +24,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Redacts the transactions that arrive at a home shard, and tells their store of erasures. */
-record UploadFilter(ErasureRegistry registry) {
+record UploadFilter(ErasureRegistry registry, ShardRouter router) {
   private static final int MAX_NOTICE_KEY_COUNT = 4096;
 
   /** What decides whether an erasure applies to a transaction that has no verdict. */
@@ -66,6 +69,10 @@ record UploadFilter(ErasureRegistry registry) {
             new TransactionRedactor(
                     registry.loadRedaction(erasure), result, Verdict.getDefaultInstance())
                 .redact(/* isResolved= */ false);
+      }
+      // An order cannot wait for the end of an upgrade.
+      if (!router.getClusterVersion().isActive(ClusterVersion.RELEASE_0_5)) {
+        result = ErasedOperations.toRelease04(result);
       }
       return result.equals(original) ? null : result.toByteString();
     } catch (IOException _) {
@@ -124,6 +131,13 @@ record UploadFilter(ErasureRegistry registry) {
       OutboxRecord redacted = record;
       for (StoredErasure erasure : erasures) {
         redacted = redactRecord(registry.loadRedaction(erasure), redacted);
+      }
+      if (!request.getErasures().getKnowsErasedOperations()
+          || !router.getClusterVersion().isActive(ClusterVersion.RELEASE_0_5)) {
+        redacted =
+            redacted.toBuilder()
+                .setTransaction(ErasedOperations.toRelease04(redacted.getTransaction()))
+                .build();
       }
       if (!redacted.equals(record)) {
         notice.addRecords(redacted);

@@ -134,6 +134,23 @@ public final class OperationWriter {
     writeNode(NODE, access.node());
     json.writeFieldName(FIELD);
     json.writeString(access.field());
+    if (access.isErased()) {
+      json.writeBooleanField("erased", true);
+    } else {
+      writeOperands(access);
+    }
+    if (details.contains(Detail.OTHERWISE) && !access.otherwise().isEmpty()) {
+      json.writeArrayFieldStart("otherwise");
+      for (DecodedOperation.FieldAccess set : access.otherwise()) {
+        json.writeStartObject();
+        writeMembers(set, details);
+        json.writeEndObject();
+      }
+      json.writeEndArray();
+    }
+  }
+
+  private void writeOperands(DecodedOperation.FieldAccess access) throws IOException {
     switch (access.kind()) {
       case REPOINT -> {
         json.writeFieldName("target");
@@ -152,15 +169,6 @@ public final class OperationWriter {
     if (details.contains(Detail.BOUNDS)) {
       writeOptionalValue("min", access.min());
       writeOptionalValue("max", access.max());
-    }
-    if (details.contains(Detail.OTHERWISE) && !access.otherwise().isEmpty()) {
-      json.writeArrayFieldStart("otherwise");
-      for (DecodedOperation.FieldAccess set : access.otherwise()) {
-        json.writeStartObject();
-        writeMembers(set, details);
-        json.writeEndObject();
-      }
-      json.writeEndArray();
     }
   }
 

@@ -68,6 +68,7 @@ final class EffectLister {
           effects.add(new Effect(index, Operation.newBuilder().setSet(set).build(), null, true));
         }
       } else if (!supersededIndexes.contains(index)
+          && !operation.getIsErased()
           && !operation.hasExpect()
           && !operation.hasExpectChildren()
           && !operation.hasResolve()) {

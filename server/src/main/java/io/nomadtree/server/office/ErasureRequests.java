@@ -20,6 +20,7 @@ import io.nomadtree.server.proto.ErasureRequest;
 import io.nomadtree.server.proto.ErasureResponse;
 import io.nomadtree.server.proto.LaggingStores;
 import io.nomadtree.server.proto.StoredErasure;
+import io.nomadtree.server.redaction.Redaction;
 import io.nomadtree.server.rpc.ClusterVersion;
 import io.nomadtree.server.rpc.Futures;
 import io.nomadtree.server.rules.RuleParser;
@@ -239,7 +240,7 @@ final class ErasureRequests {
         return false;
       }
       boolean isMatch =
-          path.name().equals(path.node().toString())
+          Redaction.isErasedName(path.node(), path.name())
               ? snapshot
                   .findHolder(new SnapshotTree.Slot(path.parent().node(), name))
                   .filter(Predicate.not(path.node()::equals))

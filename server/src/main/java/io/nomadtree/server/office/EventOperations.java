@@ -85,11 +85,12 @@ record EventOperations(
     return new OperationLocator(locations, source.getTimestamp() - 1);
   }
 
-  /** Returns null if the operation is hidden, malformed, or a guard of a commit. */
+  /** Returns null if the operation is hidden, malformed, or without effect in a commit. */
   private @Nullable LocatedOperation locate(int index, OperationLocator locator) {
     if (source.plainOperations() != null) {
       DecodedOperation operation = source.plainOperations().get(index);
       return operation.kind() == OperationKind.EXPECT
+              || (operation instanceof DecodedOperation.FieldAccess access && access.isErased())
           ? null
           : locator.locateOperation(index, operation);
     }

@@ -31,6 +31,11 @@ public final class Redaction {
     return name.isEmpty() ? name : node.toString();
   }
 
+  /** Returns whether an erasure has given {@code node} the name {@code name}. */
+  public static boolean isErasedName(NodeId node, String name) {
+    return name.length() == 2 * NodeId.BYTE_COUNT && name.equals(node.toString());
+  }
+
   public StoredErasure getErasure() {
     return erasure;
   }

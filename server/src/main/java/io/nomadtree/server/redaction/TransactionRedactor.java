@@ -1,19 +1,17 @@
 package io.nomadtree.server.redaction;
 
 import com.google.protobuf.ByteString;
+import io.nomadtree.core.ErasedOperations;
 import io.nomadtree.core.FieldRules;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Operations;
 import io.nomadtree.core.Values;
-import io.nomadtree.protocol.Add;
-import io.nomadtree.protocol.Expect;
 import io.nomadtree.protocol.Insert;
 import io.nomadtree.protocol.Operation;
 import io.nomadtree.protocol.Redirect;
 import io.nomadtree.protocol.Rename;
 import io.nomadtree.protocol.SetField;
 import io.nomadtree.protocol.Transaction;
-import io.nomadtree.protocol.Value;
 import io.nomadtree.protocol.Verdict;
 import io.nomadtree.protocol.VerdictStatus;
 import java.util.HashSet;
@@ -26,9 +24,6 @@ import org.jspecify.annotations.Nullable;
  * well-formed if the transaction was, and keeps its operation indexes and node IDs. For one use.
  */
 public final class TransactionRedactor {
-  /** What an {@code expect} requires in place of an erased predicate, so that it is false. */
-  private static final Value ERASED_EXPECTATION = Values.ofText("(erased)");
-
   private final Redaction redaction;
   private final Transaction transaction;
   private final Verdict verdict;
@@ -145,19 +140,10 @@ public final class TransactionRedactor {
     if (!namesErasedValue(index)) {
       return result.build();
     }
-    switch (operation.getKindCase()) {
-      case SET ->
-          result.setSet(
-              holdsValue(operation.getSet()) ? toRemoval(operation.getSet()) : operation.getSet());
-      case REPOINT -> result.setSet(toRemoval(operation.getRepoint()));
-      case MAX -> result.setSet(toRemoval(operation.getMax()));
-      case MIN -> result.setSet(toRemoval(operation.getMin()));
-      case ADD -> redactAdd(result);
-      case EXPECT -> redactExpect(result.getExpectBuilder());
-      case RENAME -> redactRename(result.getRenameBuilder());
-      default -> {}
+    if (operation.hasRename()) {
+      redactRename(result.getRenameBuilder());
     }
-    return result.build();
+    return ErasedOperations.erase(result.build());
   }
 
   private Insert redactInsert(NodeId node, Insert insert) {
@@ -175,47 +161,6 @@ public final class TransactionRedactor {
     NodeId node = toNode(set.getNode());
     if (node != null && erasesField(node, set.getField()) && !Values.isAbsent(set.getValue())) {
       set.setValue(Values.ABSENT);
-    }
-  }
-
-  private static boolean holdsValue(SetField set) {
-    return !Values.isAbsent(set.getValue())
-        || !Values.isAbsent(set.getObserved())
-        || set.hasObservedHash();
-  }
-
-  /** It has observed no value, so it overwrites none that was entered after the erasure. */
-  private static SetField toRemoval(SetField set) {
-    return SetField.newBuilder()
-        .setNode(set.getNode())
-        .setField(set.getField())
-        .setValue(Values.ABSENT)
-        .setObserved(Values.ABSENT)
-        .build();
-  }
-
-  private static void redactAdd(Operation.Builder operation) {
-    Add add = operation.getAdd();
-    if (add.getMin().isEmpty() && add.getMax().isEmpty()) {
-      operation.setSet(
-          toRemoval(SetField.newBuilder().setNode(add.getNode()).setField(add.getField()).build()));
-      return;
-    }
-    Expect.Builder expect =
-        Expect.newBuilder()
-            .setNode(add.getNode())
-            .setField(add.getField())
-            .setEquals(ERASED_EXPECTATION)
-            .addAllOtherwise(add.getOtherwiseList());
-    if (add.hasPredictsFallback()) {
-      expect.setPredictsFallback(add.getPredictsFallback());
-    }
-    operation.setExpect(expect);
-  }
-
-  private static void redactExpect(Expect.Builder expect) {
-    if (expect.hasMin() || expect.hasMax() || !Values.isAbsent(expect.getEquals())) {
-      expect.clearMin().clearMax().setEquals(ERASED_EXPECTATION);
     }
   }
 

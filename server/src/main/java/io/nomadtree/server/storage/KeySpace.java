@@ -80,7 +80,9 @@ public enum KeySpace {
   POSITION_LEASES(90, KEPT, OMITTED, NO_VALUES),
   /** The job that the root's leader has given all shards, and below it this shard's progress. */
   SWEEP_JOB(220, KEPT, OMITTED, NO_VALUES),
-  SWEEP_PROGRESS(221, KEPT, OMITTED, NO_VALUES);
+  SWEEP_PROGRESS(221, KEPT, OMITTED, NO_VALUES),
+  /** See {@code GrantedNames}. */
+  GRANTED_NAMES(222, KEPT, OMITTED, TRANSIENT);
 
   /** How each half of a split, which begins as a full copy, deletes the other half's keys. */
   public enum Split {

@@ -42,6 +42,10 @@ record FieldGuards(
       runFallback(field.otherwise(), writer);
       return;
     }
+    if (field.isErased()) {
+      evaluateErased(field, cell, writer);
+      return;
+    }
     Value operand = resolver.resolveReference(field.operand());
     Value current = readValue(field, cell);
     GuardFailure failure = checkGuard(field, cell, current);
@@ -83,12 +87,28 @@ record FieldGuards(
     } else if (runsFallback) {
       runFallback(field.otherwise(), writer);
     } else {
-      throw new FailedGuard(
-          failure,
-          "the guard on field \"" + cell.name() + "\" of node " + cell.node() + " is false",
-          Fact.ofField(cell.node(), cell.name()),
-          createAdverseTest(field, failure, current));
+      throw createFailure(failure, cell, createAdverseTest(field, failure, current));
     }
+  }
+
+  /** It neither reads nor writes its field. */
+  private void evaluateErased(DecodedOperation.FieldAccess field, Cell cell, Writer writer) {
+    GuardFailure failure = field.checkGuard(Values.ABSENT);
+    if (failure != null && field.otherwise().isEmpty()) {
+      throw createFailure(failure, cell, (_, _) -> true);
+    }
+    if (failure != null) {
+      runFallback(field.otherwise(), writer);
+    }
+  }
+
+  private static FailedGuard createFailure(
+      GuardFailure failure, Cell cell, BiPredicate<Value, Value> isAdverse) {
+    return new FailedGuard(
+        failure,
+        "the guard on field \"" + cell.name() + "\" of node " + cell.node() + " is false",
+        Fact.ofField(cell.node(), cell.name()),
+        isAdverse);
   }
 
   /** Returns whether an expect of a pinned reference has its base in place of the timestamp. */

@@ -36,7 +36,8 @@ class LockTest {
             List.of(),
             null,
             /* validFrom= */ 0,
-            /* isReplayed= */ false),
+            /* isReplayed= */ false,
+            false),
         CompiledRules.NONE);
   }
 }

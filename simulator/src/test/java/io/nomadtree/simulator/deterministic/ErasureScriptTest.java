@@ -1,11 +1,15 @@
 package io.nomadtree.simulator.deterministic;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import io.nomadtree.client.Bounds;
+import io.nomadtree.client.Retry;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Placement;
 import io.nomadtree.core.Resolutions;
+import io.nomadtree.core.RetryConflict;
+import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.Field;
 import io.nomadtree.protocol.GuardFailure;
 import io.nomadtree.protocol.Node;
@@ -14,6 +18,7 @@ import io.nomadtree.protocol.SplitShardRequest;
 import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.protocol.Verdict;
 import io.nomadtree.protocol.VerdictStatus;
+import io.nomadtree.server.auth.Principal;
 import io.nomadtree.server.proto.ClusterChange;
 import io.nomadtree.server.proto.ErasureDocument;
 import io.nomadtree.server.proto.ErasureProgress;
@@ -27,6 +32,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -201,18 +207,82 @@ class ErasureScriptTest extends ErasureTestBase {
   }
 
   @Test
-  void keepsAValueThatIsEnteredAfterwardsAndRefusesAnEarlierEditOfIt() {
+  void keepsAValueThatIsEnteredAfterwardsAndCommitsAnEarlierEditWithoutEffect() {
     TransactionId late =
         rep.getDevice().transact(tx -> tx.set(customer, "phone", PHONE + "-late")).id();
     StoredErasure erasure = operator.awaitRewrite(operator.erase(customer, "phone"));
     sync(office);
     commit(office, tx -> tx.set(customer, "phone", "new-phone"));
 
-    assertThat(getVerdict(rep, late).getGuardFailure()).isEqualTo(GuardFailure.VALUE_CHANGED);
+    assertThat(getVerdict(rep, late).getStatus()).isEqualTo(VerdictStatus.COMMITTED);
 
     complete(erasure);
     assertThat(listCopies(store, PHONE)).isEmpty();
     assertThat(getFields(rep, customer).get("phone").getText()).isEqualTo("new-phone");
+  }
+
+  @Test
+  void authorizesAndForwardsAnErasedAdditionAsAnAddition() {
+    SimulatedDevice clerk =
+        addSubscriber(new Principal("clerk", false, List.of(), List.of(), List.of("/west")));
+    commit(office, tx -> tx.add(bolt, "balance", 1));
+    TransactionId late = clerk.getDevice().transact(tx -> tx.add(bolt, "balance", 5)).id();
+    commit(office, tx -> tx.merge(bolt, customer));
+    StoredErasure erasure = operator.awaitRewrite(operator.erase(customer, "balance"));
+    sync(office);
+    commit(office, tx -> tx.add(customer, "balance", 500));
+
+    assertThat(getVerdict(clerk, late).getStatus()).isEqualTo(VerdictStatus.COMMITTED);
+
+    complete(erasure);
+    assertThat(getFields(rep, customer).get("balance").getDecimal()).isEqualTo("500");
+  }
+
+  @Test
+  void listsTheErasedOperationsOfARetry() {
+    TransactionId order =
+        rep.getDevice()
+            .transact(
+                tx -> {
+                  tx.insert(customer, "order", Map.of("total", 5));
+                  tx.add(customer, "revenue", 5);
+                })
+            .id();
+    operator.awaitRewrite(operator.erase(customer));
+    sync(rep);
+
+    List<RetryConflict> conflicts =
+        rep.getDevice()
+            .previewRetry(Retry.of(order, rep.getDevice().getRefusals()).redirect(customer, bolt));
+
+    assertThat(conflicts)
+        .extracting(
+            RetryConflict::operationIndex, RetryConflict::failure, RetryConflict::consentToken)
+        .containsExactly(tuple(1, GuardFailure.VALUE_ERASED, null));
+    assertThat(conflicts.getFirst().operation().hasAdd()).isTrue();
+  }
+
+  @Test
+  void authorizesQueuedWorkByAnErasedName() {
+    SimulatedDevice clerk =
+        addSubscriber(
+            new Principal(
+                "clerk", false, List.of(), List.of("/west/" + SECRET + "-name"), List.of()));
+    SimulatedDevice stranger =
+        addSubscriber(
+            new Principal("stranger", false, List.of("/"), List.of("/west/none"), List.of()));
+    List<TransactionId> orders =
+        Stream.of(clerk, stranger)
+            .map(each -> each.getDevice().transact(tx -> tx.insert(contact, "", Map.of())).id())
+            .toList();
+    commit(office, tx -> tx.move(contact, bolt));
+    StoredErasure erasure = operator.erase(customer);
+    operator.awaitProgress(erasure, progress -> progress.getPurgedAt() != 0, () -> sync(office));
+
+    assertThat(getVerdict(clerk, orders.get(0)).getStatus()).isEqualTo(VerdictStatus.COMMITTED);
+    assertThat(getVerdict(stranger, orders.get(1)).getError().getCode())
+        .isEqualTo(ErrorCode.NOT_AUTHORIZED);
+    complete(erasure);
   }
 
   @Test

@@ -3,12 +3,14 @@ package io.nomadtree.simulator.deterministic;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nomadtree.client.TransactionBuilder;
+import io.nomadtree.client.store.MemoryStore;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Placement;
 import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.protocol.Value;
 import io.nomadtree.protocol.Verdict;
 import io.nomadtree.protocol.VerdictStatus;
+import io.nomadtree.server.auth.Principal;
 import io.nomadtree.server.proto.StoredErasure;
 import io.nomadtree.server.simulation.MemoryObjectStore;
 import io.nomadtree.server.simulation.SecretScanner;
@@ -62,7 +64,14 @@ abstract class ErasureTestBase extends ArchiveRestoreTestBase {
   }
 
   final SimulatedDevice addSubscriber() {
-    SimulatedDevice device = addDevice();
+    return subscribe(addDevice());
+  }
+
+  final SimulatedDevice addSubscriber(Principal principal) {
+    return subscribe(fleet.addDevice(principal, new MemoryStore()));
+  }
+
+  private SimulatedDevice subscribe(SimulatedDevice device) {
     device.getDevice().subscribe("/");
     sync(device);
     return device;
