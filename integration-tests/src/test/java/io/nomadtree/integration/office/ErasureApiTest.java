@@ -245,6 +245,21 @@ class ErasureApiTest extends OfficeTestBase {
   }
 
   @Test
+  void erasesAFieldUnderItsFormerName() throws Exception {
+    admin.commit(formatSet("~/west/acme", "tel", "'former-number'"));
+    admin.setRules("{'path':'~/west/*','fields':{'tel':{'renamedTo':'phone'}}}");
+    try {
+      waitUntilRewritten(
+          admin.post(CREATE, "{'node':'~/west/acme','fields':['phone'],'reason':'T-1'}"));
+    } finally {
+      admin.setRules("");
+    }
+
+    assertThat(admin.get("/v1/history?node=~/west/acme").toString())
+        .doesNotContain("former-number");
+  }
+
+  @Test
   void obeysASealOnValuesThatOnlyTheHistoryHas() {
     admin.commit(formatInsert("~/west/acme", "approval", "{'by':'kari'}"));
     String approval = admin.getId("~/west/acme/approval");

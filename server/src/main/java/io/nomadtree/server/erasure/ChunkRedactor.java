@@ -126,19 +126,26 @@ final class ChunkRedactor {
   }
 
   private OutboxRecord redactRecord(Target target, OutboxRecord record) {
-    if (!DecidedRedactor.isSubjectTo(target.redaction, record)) {
+    Redaction redaction = target.redaction;
+    WorkOrigins origins = new WorkOrigins(transactions);
+    long base = record.getTransaction().getBase();
+    long originBase = origins.findOriginBase(record.getTransaction()).orElse(base);
+    if (!DecidedRedactor.isSubjectTo(redaction, record, originBase)) {
       return record;
     }
+    TransactionRedactor redactor = origins.createRedactor(redaction, record);
     boolean isResolved = false;
-    if (new TransactionRedactor(target.redaction, record.getTransaction(), record.getVerdict())
-        .hasDescendantValues()) {
+    if (redactor.hasDescendantValues()) {
       TransactionId work = Resolutions.getFirstAttempt(record.getTransaction());
       isResolved = resolvedWork.contains(work) || isResolved(transactions, work);
       if (!isResolved) {
         addKeptWork(target.result, work, record.getVerdict().getTimestamp());
       }
     }
-    return DecidedRedactor.redact(target.redaction, record, isResolved);
+    // A later retry was redacted when it arrived, so the values that it still has are new.
+    return isResolved || DecidedRedactor.isSubjectTo(redaction, record, base)
+        ? DecidedRedactor.redact(redaction, record, redactor, isResolved)
+        : record;
   }
 
   /** Returns whether {@code work}, whose home is this shard, is in no inbox. */

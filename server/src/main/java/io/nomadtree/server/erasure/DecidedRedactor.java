@@ -10,15 +10,15 @@ import io.nomadtree.server.redaction.TransactionRedactor;
 final class DecidedRedactor {
   private DecidedRedactor() {}
 
-  static boolean isSubjectTo(Redaction redaction, OutboxRecord record) {
-    return record.getTransaction().getBase() < redaction.getErasure().getTimestamp()
-        || precedesErasure(redaction, record);
+  /** Returns whether the values of {@code record}, entered at {@code base}, precede the erasure. */
+  static boolean isSubjectTo(Redaction redaction, OutboxRecord record, long base) {
+    return base < redaction.getErasure().getTimestamp() || precedesErasure(redaction, record);
   }
 
-  /** See {@link TransactionRedactor#redact}. */
-  static OutboxRecord redact(Redaction redaction, OutboxRecord record, boolean isResolved) {
+  /** {@code redactor} is that of {@code record}. See {@link TransactionRedactor#redact}. */
+  static OutboxRecord redact(
+      Redaction redaction, OutboxRecord record, TransactionRedactor redactor, boolean isResolved) {
     Verdict verdict = record.getVerdict();
-    var redactor = new TransactionRedactor(redaction, record.getTransaction(), verdict);
     Transaction transaction = redactor.redact(isResolved);
     OutboxRecord.Builder result = record.toBuilder().setTransaction(transaction);
     // A later verdict was computed from the redacted transaction and tree.

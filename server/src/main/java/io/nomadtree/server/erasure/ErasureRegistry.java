@@ -50,8 +50,7 @@ final class ErasureRegistry {
       Map<Long, List<StoredErasure>> erasuresByPartition,
       NavigableMap<Long, StoredErasure> erasuresByRevision,
       Map<Long, Long> lastNameErasuresByPartition,
-      long lastTimestamp,
-      boolean hasUnrewritten) {}
+      long lastTimestamp) {}
 
   private final Leadership leadership;
   private final KeyValueStore store;
@@ -83,7 +82,6 @@ final class ErasureRegistry {
     NavigableMap<Long, StoredErasure> byRevision = new TreeMap<>();
     Map<Long, Long> lastNameErasures = new HashMap<>();
     long lastTimestamp = 0;
-    boolean hasUnrewritten = false;
     for (StoredErasure erasure : byId.values()) {
       for (long key : erasure.getPlacementKeysList()) {
         byPartition.computeIfAbsent(key, _ -> new ArrayList<>(1)).add(erasure);
@@ -95,11 +93,9 @@ final class ErasureRegistry {
       if (erasure.getRevision() != 0) {
         byRevision.put(erasure.getRevision(), erasure);
       }
-      hasUnrewritten |= erasure.getRevision() == 0;
       lastTimestamp = Math.max(lastTimestamp, erasure.getTimestamp());
     }
-    return new Index(
-        byId, byPartition, byRevision, lastNameErasures, lastTimestamp, hasUnrewritten);
+    return new Index(byId, byPartition, byRevision, lastNameErasures, lastTimestamp);
   }
 
   @Nullable StoredErasure findErasure(long id) {
@@ -139,11 +135,6 @@ final class ErasureRegistry {
   /** Returns the highest {@code timestamp} of an erasure, or 0. */
   long getLastTimestamp() {
     return index.lastTimestamp;
-  }
-
-  /** Returns whether some stored transactions can still have values that a retry would repeat. */
-  boolean hasUnrewritten() {
-    return index.hasUnrewritten;
   }
 
   /**

@@ -95,7 +95,7 @@ public final class ErasureService {
     this.awaitsRestore = awaitsRestore;
     registry = new ErasureRegistry(leadership);
     copies = new ErasureCopies(leadership, registry);
-    filter = new UploadFilter(registry, node.router());
+    filter = new UploadFilter(registry, leadership.getState(), node.router());
     sweeper = new Sweeper(leadership, registry, shard, node.purger::clearCaches);
     purgePreparer = new PurgePreparer(leadership);
   }

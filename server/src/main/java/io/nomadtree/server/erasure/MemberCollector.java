@@ -10,6 +10,7 @@ import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.server.proto.ErasureDocument;
 import io.nomadtree.server.proto.ErasureExclusions;
 import io.nomadtree.server.proto.ErasureRequest;
+import io.nomadtree.server.proto.ErasureResponse;
 import io.nomadtree.server.proto.InspectedNode;
 import io.nomadtree.server.proto.NodeInspection;
 import io.nomadtree.server.proto.StoredErasure;
@@ -27,6 +28,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -57,6 +59,11 @@ final class MemberCollector {
   private final List<NodeId> predecessors = new ArrayList<>();
 
   private final Set<TransactionId> unknownMerges = new LinkedHashSet<>();
+
+  private final Map<CommittedOperation, CompletableFuture<Merge>> mergesByOperation =
+      new HashMap<>();
+  private final Map<NodeId, CompletableFuture<Map<NodeId, List<NodeId>>>> sourcesByDuplicate =
+      new ConcurrentHashMap<>();
 
   private final Set<TransactionId> knownCreators = new HashSet<>();
   private final Set<TransactionId> knownEndings = new HashSet<>();
@@ -162,25 +169,55 @@ final class MemberCollector {
   }
 
   private CompletableFuture<?> followMerges(List<CommittedOperation> merges, Set<NodeId> pending) {
-    return Futures.collect(
-            merges.stream()
-                .map(
-                    merge ->
-                        calls.callOwner(
-                            merge.getTransaction().getHomeKey(),
-                            ErasureRequest.newBuilder().setReadMerge(merge)))
-                .toList())
+    return Futures.collect(merges.stream().map(this::findSources).toList())
         .thenAccept(
-            responses -> {
+            sources -> {
               for (int i = 0; i < merges.size(); i++) {
-                Merge merge = responses.get(i).getMerge();
-                if (!merge.getInto().isEmpty() && members.containsKey(NodeId.of(merge.getInto()))) {
-                  addCandidate(NodeId.of(merge.getNode()), pending);
-                } else {
+                sources.get(i).forEach(source -> addCandidate(source, pending));
+                if (sources.get(i).isEmpty()) {
                   unknownMerges.add(merges.get(i).getTransaction());
                 }
               }
             });
+  }
+
+  /** Yields a node that {@code operation} has merged into a member, or none if that is unknown. */
+  private CompletableFuture<List<NodeId>> findSources(CommittedOperation operation) {
+    return mergesByOperation
+        .computeIfAbsent(operation.toBuilder().clearNode().build(), this::readMerge)
+        .thenCompose(
+            merge -> {
+              if (merge.getInto().isEmpty()) {
+                return CompletableFuture.completedFuture(List.of());
+              }
+              NodeId duplicate = NodeId.of(merge.getNode());
+              // A subtree has the duplicate's descendants through the duplicate.
+              if (merge.getInto().equals(operation.getNode())
+                  || members.containsKey(NodeId.of(merge.getInto()))) {
+                return CompletableFuture.completedFuture(List.of(duplicate));
+              }
+              return sourcesByDuplicate
+                  .computeIfAbsent(
+                      duplicate,
+                      _ ->
+                          MergedPairs.findSources(calls, duplicate, query.getTimestamp())
+                              // The report lists the merge of a duplicate with too many children.
+                              .exceptionallyCompose(
+                                  error ->
+                                      Futures.toError(error).getCode() == ErrorCode.LIMIT_EXCEEDED
+                                          ? CompletableFuture.completedFuture(Map.of())
+                                          : CompletableFuture.failedFuture(error)))
+                  .thenApply(
+                      sources -> sources.getOrDefault(NodeId.of(operation.getNode()), List.of()));
+            });
+  }
+
+  private CompletableFuture<Merge> readMerge(CommittedOperation operation) {
+    return calls
+        .callOwner(
+            operation.getTransaction().getHomeKey(),
+            ErasureRequest.newBuilder().setReadMerge(operation))
+        .thenApply(ErasureResponse::getMerge);
   }
 
   /** Learns of the reverts that have created or brought back the selected nodes. */

@@ -70,6 +70,9 @@ record NodeInspector(Leadership leadership, ReadGate gate) {
     for (Header creation : history.headers()) {
       if (creation.isCreation()) {
         result.addCreators(getTransactionId(creation));
+        if (creation.writer().kind() == OperationKind.MERGE) {
+          result.addMerges(creation.writer().toCommittedOperation(node.toBytes()));
+        }
         Header end = reader.findEndOfInterval(node, creation);
         if (end != null) {
           result.addEndings(getTransactionId(end));

@@ -9,6 +9,7 @@ import io.nomadtree.protocol.Operation;
 import io.nomadtree.protocol.OutboxRecord;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.Verdict;
+import io.nomadtree.server.proto.DeviceRecord;
 import io.nomadtree.server.proto.StoredErasure;
 import io.nomadtree.server.proto.UploadRequest;
 import io.nomadtree.server.proto.UploadResponse;
@@ -16,6 +17,8 @@ import io.nomadtree.server.redaction.Redaction;
 import io.nomadtree.server.redaction.TransactionRedactor;
 import io.nomadtree.server.rpc.ClusterVersion;
 import io.nomadtree.server.rpc.ShardRouter;
+import io.nomadtree.server.shard.ShardState;
+import io.nomadtree.server.shard.TransactionStore;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.LinkedHashSet;
@@ -24,16 +27,11 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Redacts the transactions that arrive at a home shard, and tells their store of erasures. */
-record UploadFilter(ErasureRegistry registry, ShardRouter router) {
+record UploadFilter(ErasureRegistry registry, ShardState state, ShardRouter router) {
   private static final int MAX_NOTICE_KEY_COUNT = 4096;
 
-  /** What decides whether an erasure applies to a transaction that has no verdict. */
-  private record Head(long base, boolean beginsWithResolve) {
-    /** Until the rewrite has ended, a retry can be the copy of a stored transaction with values. */
-    boolean isSubjectTo(StoredErasure erasure) {
-      return base < erasure.getTimestamp() || (beginsWithResolve && erasure.getRevision() == 0);
-    }
-  }
+  /** What shows that no erasure applies to a transaction. */
+  private record Head(long base, boolean beginsWithResolve) {}
 
   UploadRequest redactUpload(UploadRequest request) {
     if (registry.getLastTimestamp() == 0) {
@@ -41,7 +39,7 @@ record UploadFilter(ErasureRegistry registry, ShardRouter router) {
     }
     UploadRequest.Builder redacted = null;
     for (int index = 0; index < request.getTransactionsCount(); index++) {
-      ByteString bytes = redactSerialized(request.getTransactions(index));
+      ByteString bytes = redactSerialized(request, request.getTransactions(index));
       if (bytes != null) {
         redacted = redacted != null ? redacted : request.toBuilder();
         redacted.setTransactions(index, bytes);
@@ -51,24 +49,27 @@ record UploadFilter(ErasureRegistry registry, ShardRouter router) {
   }
 
   /** Returns null if it stays as it is. The coordinator rejects what cannot be parsed. */
-  private @Nullable ByteString redactSerialized(ByteString bytes) {
+  private @Nullable ByteString redactSerialized(UploadRequest request, ByteString bytes) {
     try {
       Head head = readHead(bytes);
-      if (head.base >= registry.getLastTimestamp()
-          && !(head.beginsWithResolve && registry.hasUnrewritten())) {
+      if (head.base >= registry.getLastTimestamp() && !head.beginsWithResolve) {
         return null;
       }
-      Collection<StoredErasure> erasures = registry.listCandidates(bytes, head::isSubjectTo);
+      Collection<StoredErasure> erasures =
+          registry.listCandidates(
+              bytes, each -> head.beginsWithResolve || head.base < each.getTimestamp());
       if (erasures.isEmpty()) {
         return null;
       }
       Transaction original = Transaction.parseFrom(bytes);
       Transaction result = original;
       for (StoredErasure erasure : erasures) {
-        result =
-            new TransactionRedactor(
-                    registry.loadRedaction(erasure), result, Verdict.getDefaultInstance())
-                .redact(/* isResolved= */ false);
+        if (isLateWork(request, original, erasure)) {
+          result =
+              new TransactionRedactor(
+                      registry.loadRedaction(erasure), result, Verdict.getDefaultInstance())
+                  .redact(/* isResolved= */ false);
+        }
       }
       // An order cannot wait for the end of an upgrade.
       if (!router.getClusterVersion().isActive(ClusterVersion.RELEASE_0_5)) {
@@ -78,6 +79,29 @@ record UploadFilter(ErasureRegistry registry, ShardRouter router) {
     } catch (IOException _) {
       return null;
     }
+  }
+
+  /**
+   * A retry is as old as its first attempt, unless its author had a redacted copy of that. Then any
+   * value for an erased field is new.
+   */
+  private boolean isLateWork(
+      UploadRequest request, Transaction transaction, StoredErasure erasure) {
+    if (createOrigins().findOriginBase(transaction).orElse(0) >= erasure.getTimestamp()) {
+      return false;
+    }
+    DeviceRecord device =
+        state.getHomeCache().loadDevice(request.getSubject(), request.getHomeKey());
+    return transaction.getBase() < erasure.getTimestamp()
+        || erasure.getRevision() == 0
+        || (device != null
+            && !request.hasTrial()
+            && Math.max(device.getErasureRevision(), request.getErasures().getRevision())
+                < erasure.getRevision());
+  }
+
+  private WorkOrigins createOrigins() {
+    return new WorkOrigins(new TransactionStore(state.getStore()));
   }
 
   /** Reads up to the first operation, which follows the base in protobuf's usual order. */
@@ -149,9 +173,14 @@ record UploadFilter(ErasureRegistry registry, ShardRouter router) {
         .build();
   }
 
-  private static OutboxRecord redactRecord(Redaction redaction, OutboxRecord record) {
-    return DecidedRedactor.isSubjectTo(redaction, record)
-        ? DecidedRedactor.redact(redaction, record, record.getIsResolved())
+  /** The store has made its retries from copies that lacked the erasure. */
+  private OutboxRecord redactRecord(Redaction redaction, OutboxRecord record) {
+    WorkOrigins origins = createOrigins();
+    Transaction transaction = record.getTransaction();
+    long base = origins.findOriginBase(transaction).orElse(transaction.getBase());
+    return DecidedRedactor.isSubjectTo(redaction, record, base)
+        ? DecidedRedactor.redact(
+            redaction, record, origins.createRedactor(redaction, record), record.getIsResolved())
         : record;
   }
 }

@@ -1,9 +1,12 @@
 package io.nomadtree.server.office;
 
 import io.nomadtree.core.NodeId;
+import io.nomadtree.core.rules.CompiledRules;
 import io.nomadtree.core.rules.RuleChecker;
 import io.nomadtree.core.rules.RuleTree;
+import io.nomadtree.protocol.FieldRule;
 import io.nomadtree.protocol.Reference;
+import io.nomadtree.protocol.Rule;
 import io.nomadtree.protocol.Value;
 import io.nomadtree.server.erasure.Members;
 import io.nomadtree.server.inspection.NodePositions;
@@ -12,34 +15,65 @@ import io.nomadtree.server.proto.StoredErasure;
 import io.nomadtree.server.tree.Header;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** Judges what an erasure destroys beyond the current values, which its transaction covers. */
+/** Applies the rules to what an erasure destroys beyond the current values. */
 final class ErasureChecks {
   private ErasureChecks() {}
 
-  /** Throws if a field is unknown, or if a seal covers the last path of a member. */
-  static void checkMembers(ClusterAccess cluster, Members members) {
+  /** Returns each of {@code fields}, and the names that a rule has renamed to it, by that field. */
+  static Map<String, List<String>> listFormerNames(
+      ClusterAccess cluster, NodeId node, List<String> fields) {
+    CompiledRules rules = RuleRequests.loadOwnRules(cluster, node.placementKey());
+    RuleChecker checker =
+        createChecker(cluster, rules, List.of(node), cluster.getLatestTimestamp());
+    Map<String, List<String>> namesByField = new TreeMap<>();
+    fields.forEach(field -> namesByField.put(field, new ArrayList<>(List.of(field))));
+    for (Rule rule : rules.getSource().getRulesList()) {
+      for (FieldRule former : rule.getFieldsList()) {
+        List<String> names = namesByField.get(former.getRenamedTo());
+        if (names != null
+            && checker.getCurrentFieldName(node, former.getName()).equals(former.getRenamedTo())) {
+          names.add(former.getName());
+        }
+      }
+    }
+    return namesByField;
+  }
+
+  /**
+   * Throws if a field is unknown under all its names, or if a seal covers the last path of a
+   * member.
+   */
+  static void checkMembers(
+      ClusterAccess cluster, Members members, Map<String, List<String>> namesByField) {
     StoredErasure erasure = members.document().getErasure();
     NodeId target = NodeId.of(erasure.getNode());
-    if (!members.unknownFields().isEmpty()) {
-      throw Arguments.createMalformed(
-          "node %s and its duplicates have never had the field \"%s\"; its current fields are %s"
-              .formatted(
-                  target,
-                  members.unknownFields().getFirst(),
-                  ErasureRequests.listFieldsWithValues(cluster, erasure)));
-    }
+    namesByField.forEach(
+        (field, names) -> {
+          if (members.unknownFields().containsAll(names)) {
+            throw Arguments.createMalformed(
+                "node %s and its duplicates have never had the field \"%s\"; its current fields are %s"
+                    .formatted(
+                        target, field, ErasureRequests.listFieldsWithValues(cluster, erasure)));
+          }
+        });
     List<NodeId> tops = new ArrayList<>(List.of(target));
     tops.addAll(members.predecessors());
-    long timestamp = erasure.getTimestamp();
-    RuleChecker checker =
-        new RuleChecker(
-            RuleRequests.loadOwnRules(cluster, target.placementKey()),
-            new LastPaths(
-                cluster.getPaths().loadPositions(tops, timestamp),
-                new SnapshotTree(cluster, timestamp)));
+    CompiledRules rules = RuleRequests.loadOwnRules(cluster, target.placementKey());
+    RuleChecker checker = createChecker(cluster, rules, tops, erasure.getTimestamp());
     tops.forEach(top -> checker.checkSeals(top, erasure.getFieldsCount() == 0));
+  }
+
+  private static RuleChecker createChecker(
+      ClusterAccess cluster, CompiledRules rules, List<NodeId> nodes, long timestamp) {
+    return new RuleChecker(
+        rules,
+        new LastPaths(
+            cluster.getPaths().loadPositions(nodes, timestamp),
+            new SnapshotTree(cluster, timestamp)));
   }
 
   /** The snapshot, in which a node that has ended keeps its last position and has no fields. */

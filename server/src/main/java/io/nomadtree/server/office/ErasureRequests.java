@@ -29,6 +29,7 @@ import java.util.Base64;
 import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
 
@@ -67,10 +68,13 @@ final class ErasureRequests {
     Remover remover =
         new Remover(
             createCalls(cluster), cluster.reads().clock(), cluster.runtime().random()::nextLong);
-    StoredErasure requested = erasure.setNode(node.toBytes()).build();
+    Map<String, List<String>> namesByField =
+        ErasureChecks.listFormerNames(cluster, node, erasure.getFieldsList());
+    StoredErasure requested =
+        erasure.setNode(node.toBytes()).clearFields().addAllFields(listNames(namesByField)).build();
     RevertIds reverts = new RevertIds(cluster, keys);
     ErasureChecks.checkMembers(
-        cluster, ClusterAccess.await(remover.collectMembers(requested, reverts)));
+        cluster, ClusterAccess.await(remover.collectMembers(requested, reverts)), namesByField);
     ErasureDocument document =
         ClusterAccess.await(remover.removeValues(requested, reverts, isDryRun));
     if (isDryRun) {
@@ -192,6 +196,10 @@ final class ErasureRequests {
     return fields;
   }
 
+  private static List<String> listNames(Map<String, List<String>> namesByField) {
+    return namesByField.values().stream().flatMap(List::stream).distinct().sorted().toList();
+  }
+
   private static String parseReason(Arguments request) {
     String reason = request.getText("reason");
     if (reason.isBlank() || reason.length() > MAX_REASON_LENGTH) {
@@ -215,7 +223,16 @@ final class ErasureRequests {
       StoredErasure.Builder requested,
       Arguments request,
       String key) {
-    if (!stored.getFieldsList().equals(requested.getFieldsList())
+    List<String> fields = requested.getFieldsList();
+    boolean hasSameFields =
+        stored.getFieldsList().equals(fields)
+            || stored
+                .getFieldsList()
+                .equals(
+                    listNames(
+                        ErasureChecks.listFormerNames(
+                            cluster, NodeId.of(stored.getNode()), fields)));
+    if (!hasSameFields
         || !stored.getReason().equals(requested.getReason())
         || !selectsTarget(cluster, request.getText("node"), stored)) {
       throw new NomadtreeException(

@@ -28,22 +28,35 @@ public final class TransactionRedactor {
   private final Transaction transaction;
   private final Verdict verdict;
 
-  /** The nodes that the transaction would create below the erased ones. */
   private final Set<NodeId> descendants = new HashSet<>();
 
   private boolean erasesDescendants;
 
   /** {@code verdict} is the default instance if the transaction has none. */
   public TransactionRedactor(Redaction redaction, Transaction transaction, Verdict verdict) {
+    this(redaction, transaction, verdict, Set.of());
+  }
+
+  /**
+   * {@code knownDescendants} are the {@link #getDescendants} of the failed work that it builds on.
+   */
+  public TransactionRedactor(
+      Redaction redaction, Transaction transaction, Verdict verdict, Set<NodeId> knownDescendants) {
     this.redaction = redaction;
     this.transaction = transaction;
     this.verdict = verdict;
     if (redaction.isWhole() && isFailure(verdict)) {
+      descendants.addAll(knownDescendants);
       collectDescendants();
     }
   }
 
-  private static boolean isFailure(Verdict verdict) {
+  /** Returns the nodes that failed work was to create below the erased ones. */
+  public Set<NodeId> getDescendants() {
+    return descendants;
+  }
+
+  public static boolean isFailure(Verdict verdict) {
     return verdict.getStatus() == VerdictStatus.REFUSED
         || verdict.getStatus() == VerdictStatus.INVALID;
   }
@@ -172,13 +185,18 @@ public final class TransactionRedactor {
     }
   }
 
-  /** A merge can have forwarded the operation to an erased node. */
+  /**
+   * A merge can have forwarded the operation to an erased node. That counts up to {@code through},
+   * like its write in the tree. A later one names a member, or a duplicate that was no member.
+   */
   private boolean erasesField(int index, ByteString encodedNode, String field) {
     Stream<ByteString> targets =
         verdict.getRedirectsList().stream()
             .filter(
                 redirect ->
-                    redirect.getOperationIndex() == index && redirect.getFrom().equals(encodedNode))
+                    verdict.getTimestamp() <= redaction.getThrough()
+                        && redirect.getOperationIndex() == index
+                        && redirect.getFrom().equals(encodedNode))
             .map(Redirect::getTo);
     return Stream.concat(Stream.of(encodedNode), targets)
         .map(TransactionRedactor::toNode)

@@ -1,6 +1,7 @@
 package io.nomadtree.server.tree;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnknownFieldSet;
 import com.google.protobuf.UnsafeByteOperations;
 import io.nomadtree.server.proto.PartitionHead;
 import io.nomadtree.server.proto.PartitionUpdate;
@@ -104,7 +105,7 @@ final class PartitionRewriter {
       for (EncodedWrite record : records) {
         rewriteRecord(
             record,
-            filter::redactRecord,
+            original -> filter.redactRecord(removeUnknownFields(original)),
             (key, value) -> {
               update.addPutKeys(UnsafeByteOperations.unsafeWrap(key)).addPutValues(value);
               dropRows();
@@ -112,6 +113,11 @@ final class PartitionRewriter {
       }
       return cursor.peekTimestamp() > filter.getThrough() ? END : records.getLast().getTimestamp();
     }
+  }
+
+  /** Release 0.3.0 stored the headers of moved children in a field that is reserved now. */
+  private static PartitionWrite removeUnknownFields(PartitionWrite record) {
+    return record.toBuilder().setUnknownFields(UnknownFieldSet.getDefaultInstance()).build();
   }
 
   /** Passes the keys that change with {@code record} to {@code output}: its own, and its links. */

@@ -3,6 +3,8 @@ package io.nomadtree.server.tree;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.github.luben.zstd.Zstd;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnknownFieldSet;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Values;
 import io.nomadtree.core.codec.BigEndian;
@@ -99,6 +101,25 @@ class PartitionRewriterTest {
     try (TreeReader reader = tree.openReader()) {
       assertThat(reader.readValue(BALANCE, clock / 2)).isEqualTo(Values.ABSENT);
     }
+  }
+
+  @Test
+  void removesAFieldOfRecordsThatOnlyAnEarlierReleaseKnows() {
+    insertNode(/* isErased= */ true);
+    UnknownFieldSet.Field header =
+        UnknownFieldSet.Field.newBuilder()
+            .addLengthDelimited(ByteString.copyFromUtf8(SECRET))
+            .build();
+    tree.apply(
+        TreeFixture.createRecord(0, ++clock)
+            .setUnknownFields(UnknownFieldSet.newBuilder().addField(11, header).build()));
+
+    var position = RewritePosition.newBuilder();
+    while (position.getPhase() != RewritePosition.Phase.DONE) {
+      tree.apply(tree.computeRewrite(createFilter(erasedNodes), position));
+    }
+
+    assertThat(containsText(SECRET)).isFalse();
   }
 
   @Test

@@ -170,6 +170,28 @@ class ErasureScriptTest extends ErasureTestBase {
     assertThat(listCopies(store, PHONE)).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void erasesTheDescendantThatAMergeHasCombinedOrCopied(boolean isCopy) {
+    commit(
+        office,
+        tx -> {
+          tx.insert(tx.ensure(customer, "people"), "buyer", Map.of("phone", "1"));
+          NodeId people = tx.ensure(bolt, "people");
+          tx.insert(people, "buyer", Map.of("phone", isCopy ? "kept-value" : "merged-value"));
+          tx.set(tx.ensure(people, "billing"), "phone", isCopy ? "merged-value" : "kept-value");
+        });
+    commit(office, tx -> tx.mergeWithChildren(bolt, customer));
+    String path = "/west/" + SECRET + "-name/people/" + (isCopy ? "billing" : "buyer");
+
+    StoredErasure erasure =
+        complete(operator.erase(office.getDevice().read(view -> view.getNode(path).id()), "phone"));
+
+    assertThat(listCopies(store, "merged-value")).isEmpty();
+    assertThat(listCopies(store, "kept-value")).isNotEmpty();
+    assertThat(erasure.getExclusions().getMergesList()).isEmpty();
+  }
+
   @Test
   void erasesANodeThatWasDeletedEarlier() {
     commit(office, tx -> tx.delete(customer));

@@ -1,0 +1,135 @@
+package io.nomadtree.simulator.deterministic;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.nomadtree.client.Retry;
+import io.nomadtree.client.TransactionBuilder;
+import io.nomadtree.core.NodeId;
+import io.nomadtree.core.Resolutions;
+import io.nomadtree.protocol.TransactionId;
+import io.nomadtree.protocol.VerdictStatus;
+import io.nomadtree.server.proto.ErasureDocument;
+import io.nomadtree.server.proto.StoredErasure;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Erased values in retries, dependents and forwarded work. */
+class ErasureRetryScriptTest extends ErasureTestBase {
+  private static final String NOTE = SECRET + "-note";
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void redactsARetryThatADeviceMadeBeforeItHadTheErasure(boolean uploadsAtOnce) {
+    TransactionId order =
+        queue(
+            tx -> {
+              tx.max(customer, "phone", PHONE + "-late");
+              tx.insert(bolt, "order", Map.of());
+            });
+    NodeId[] namesake = new NodeId[1];
+    commit(office, tx -> namesake[0] = tx.insert(bolt, "order", Map.of()));
+    sync(rep);
+    commit(office, tx -> tx.delete(namesake[0]));
+    ErasureDocument document = operator.removeValues(customer, "phone");
+    sync(rep);
+    TransactionId retry = rep.getDevice().retry(createRetry(order)).getFirst().id();
+    StoredErasure erasure = operator.register(document);
+    if (uploadsAtOnce) {
+      sync(rep);
+    }
+    operator.awaitRewrite(erasure);
+
+    assertThat(getVerdict(rep, retry).getStatus()).isEqualTo(VerdictStatus.COMMITTED);
+
+    complete(erasure);
+    assertThat(listCopies(store, PHONE)).isEmpty();
+  }
+
+  @Test
+  void keepsANewValueThatReplacesAnErasedOperation() {
+    TransactionId order =
+        queue(
+            tx -> {
+              tx.max(customer, "phone", PHONE + "-late");
+              tx.insert(bolt, "order", Map.of());
+            });
+    commit(office, tx -> tx.insert(bolt, "order", Map.of()));
+    StoredErasure erasure = operator.awaitRewrite(operator.erase(customer, "phone"));
+    sync(rep);
+
+    rep.getDevice()
+        .retry(
+            createRetry(order)
+                .replaceOperation(0, tx -> tx.set(customer, "phone", "new-phone"))
+                .skipOperation(1));
+
+    complete(erasure);
+    assertThat(getFields(office, customer).get("phone").getText()).isEqualTo("new-phone");
+  }
+
+  @Test
+  void erasesDismissedWorkBelowANodeThatFailedWorkWasToEnsure() {
+    TransactionId first = queue(tx -> tx.ensure(customer, "notes"));
+    TransactionId second =
+        queue(tx -> tx.insert(NodeId.ofEnsured(customer, "notes"), "", Map.of("text", NOTE)));
+    StoredErasure erasure = operator.awaitRewrite(operator.erase(customer));
+    sync(rep);
+
+    dismiss(first);
+    dismiss(second);
+
+    complete(erasure);
+    assertThat(listCopies(store, NOTE)).isEmpty();
+  }
+
+  @Test
+  void erasesEveryAttemptOfDismissedWork() {
+    TransactionId visit = queue(tx -> tx.insert(customer, "visit", Map.of("text", NOTE)));
+    StoredErasure erasure = operator.awaitRewrite(operator.erase(customer));
+    sync(rep);
+    TransactionId retry =
+        rep.getDevice().retry(createRetry(visit).redirect(customer, bolt)).getFirst().id();
+    commit(office, tx -> tx.insert(bolt, "visit", Map.of()));
+    assertThat(getVerdict(rep, retry).getStatus()).isEqualTo(VerdictStatus.REFUSED);
+
+    dismiss(visit);
+
+    complete(erasure);
+    assertThat(listCopies(store, NOTE)).isEmpty();
+  }
+
+  @Test
+  void keepsTheTransactionOfAnAdditionThatALaterMergeForwards() {
+    TransactionId late = queue(tx -> tx.add(bolt, "balance", 77));
+    StoredErasure erasure = operator.awaitRewrite(operator.erase(customer, "balance"));
+    sync(office);
+    commit(office, tx -> tx.merge(bolt, customer));
+
+    complete(erasure);
+
+    assertThat(getFields(office, customer).get("balance").getDecimal()).isEqualTo("77");
+    assertThat(
+            rep.copyStore()
+                .findEntry(late.getNonce())
+                .transaction()
+                .getOperations(0)
+                .getAdd()
+                .getDelta())
+        .isEqualTo("77");
+  }
+
+  private TransactionId queue(Consumer<TransactionBuilder> body) {
+    return rep.getDevice().transact(body).id();
+  }
+
+  private Retry createRetry(TransactionId id) {
+    return Retry.of(id, rep.getDevice().getRefusals());
+  }
+
+  private void dismiss(TransactionId id) {
+    commit(office, tx -> tx.append(Resolutions.createResolve(id, /* isDismissed= */ true)));
+  }
+}
