@@ -144,6 +144,7 @@ final class ArchiveEntries {
             REPLACED_RESOLUTIONS,
             READ_LEASES,
             PURGE_MARK,
+            GRANTED_NAMES,
             INDEX_STATE,
             INDEX_ENTRIES,
             INDEX_PENDING,
