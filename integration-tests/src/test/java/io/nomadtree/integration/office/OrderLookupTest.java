@@ -96,6 +96,19 @@ class OrderLookupTest extends OfficeTestBase {
   }
 
   @Test
+  void supportRoleDownloadsButUploadsNothing() {
+    Device device = openDevice(support);
+    device.transact(
+        guard -> guard.expectEquals(guard.resolve(topPath + "/west/acme"), "phone", "1"));
+
+    assertFails(() -> device.sync(SYNC_TIMEOUT), "the support role cannot send transactions");
+
+    assertThat(admin.get("/v1/transactions?author=%s", supportSubject).get("transactions"))
+        .isEmpty();
+    assertFails(() -> support.post("/v1/attachments/upload", "{}"), "the support role cannot");
+  }
+
+  @Test
   void filtersHistoryByFieldAndAuthor() {
     west.commit(formatSet("~/west/acme", "phone", "'2'"));
     admin.commit(formatSet("~/west/acme", "phone", "'3'"));

@@ -297,6 +297,7 @@ final class Exchange {
 
   private CompletableFuture<Upload> readUpload(
       Principal principal, Supplier<RequestDecoder> decoderSupplier) {
+    SupportRole.checkRoute(principal, call.getMethod(), call.getPath());
     Admission.Ticket admitted = resources.admission.admitRequest(principal);
     ticket = admitted;
     resources.connections.beginRequest(call.getConnection().getChannel());
@@ -361,6 +362,7 @@ final class Exchange {
   /** A queued sync holds only its undecoded body, which is much smaller than the message. */
   private CompletableFuture<SyncInput> admitSync(
       NodeService service, Upload upload, SyncInput input, SyncPermits permits) {
+    SupportRole.checkSync(upload.principal, input);
     allowEviction(upload, input.request().getHomeKey());
     input.transactions().forEach(work -> upload.ticket.countOperations(work.operationCount()));
     CompletableFuture<Void> wait = permits.beginUpload(input, service, upload.body.length);

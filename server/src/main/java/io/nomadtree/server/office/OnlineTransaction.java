@@ -19,7 +19,6 @@ import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.protocol.Verdict;
 import io.nomadtree.protocol.VerdictStatus;
 import io.nomadtree.server.archive.ArchiveGate;
-import io.nomadtree.server.auth.Principal;
 import io.nomadtree.server.commit.TransactionFinder;
 import io.nomadtree.server.download.LatestRead;
 import io.nomadtree.server.json.Arguments;
@@ -79,14 +78,6 @@ final class OnlineTransaction {
 
   static ObjectNode transact(
       ClusterAccess cluster, Arguments request, IdempotencyKeys keys, ArchiveGate archiveGate) {
-    Principal caller = cluster.principal();
-    if (caller.isSupport()
-        && !caller.isAdministrator()
-        && caller.writePaths().isEmpty()
-        && caller.addPaths().isEmpty()) {
-      throw new NomadtreeException(
-          ErrorCode.NOT_AUTHORIZED, "the support role cannot send transactions");
-    }
     return new OnlineTransaction(cluster, request, keys, archiveGate).run(keys);
   }
 
