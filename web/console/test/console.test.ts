@@ -610,6 +610,57 @@ test("filters the inbox by reason, and skips in bulk after a dry run", async () 
   ]);
 });
 
+test("a bulk dry run judges its entries in order, and says that it lists only a part", async () => {
+  const setStock = (value: number) =>
+    commitInOffice(`{"op":"set","node":"/console/ordered","field":"stock","value":${value}}`);
+  await setPhone("ordered", "initial");
+  await setStock(1000);
+  const rep = await openDevice("ordered");
+  await rep.sync({ timeoutMillis: Infinity });
+  for (let index = 0; index < 101; index++) {
+    await rep.transact((tx) => {
+      tx.add(tx.resolve("/console/ordered"), "stock", -1, { min: 0 });
+      tx.insert(tx.resolve("/console/ordered"), `order${index}`);
+    });
+  }
+  await rep.transact((tx) => tx.insert(tx.resolve("/console/ordered/order0"), "line"));
+  await setStock(0);
+  await rep.sync({ timeoutMillis: Infinity });
+  await setStock(1);
+  await loadAddress("inbox?author=ordered");
+  const section = page.getByLabel("Bulk actions");
+
+  await page.getByRole("button", { name: "Retry all…" }).click();
+  await expectText(section, "would be committed: 2. Left in the inbox: 100.");
+  await expectText(section, "Further entries that are not listed: 2.");
+  await page.getByRole("button", { name: "List more" }).click();
+  await expect.poll(() => section.getByRole("link").count()).toBe(102);
+  await page.getByRole("button", { name: "Confirm" }).click();
+
+  await expectText(page.getByRole("status"), "were committed: 2. Left in the inbox: 100.");
+  await runCommand(
+    ...["transactions", "bulk", "dismiss", "--device", "ordered", "--cluster", cluster.directory],
+  );
+});
+
+test("a confirmed bulk skip leaves an entry that has changed since its dry run", async () => {
+  await refuseEdit("changed");
+  await setPhone("changed", "initial");
+  await loadAddress("inbox?author=changed");
+  const section = page.getByLabel("Bulk actions");
+  await page.getByRole("button", { name: "Retry all without" }).click();
+  await expectText(section, "would be committed: 1. Skipped operations: 0");
+
+  await setPhone("changed", "erp");
+  await page.getByRole("button", { name: "Confirm" }).click();
+
+  await expectText(page.getByRole("status"), "were committed: 0.");
+  await expectText(section, "it would skip the operations [0], and the dry run listed []");
+  await runCommand(
+    ...["transactions", "bulk", "dismiss", "--device", "changed", "--cluster", cluster.directory],
+  );
+});
+
 test("a repeated search loads the current state again", async () => {
   await refuseEdit("repeated");
   await loadAddress("transactions?businessKey=repeated");

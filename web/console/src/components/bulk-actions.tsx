@@ -5,7 +5,8 @@ import type { Notice } from "../hooks.js";
 import type { BulkPage, BulkResult } from "../replies.js";
 import { TransactionLink } from "./controls.js";
 
-const MAX_LISTED_RESULTS = 20;
+const PAGE_SIZE = 1000;
+const LISTED_RESULT_STEP = 100;
 
 const ACTIONS = {
   retry: { label: "Retry all", verb: "committed" },
@@ -15,13 +16,9 @@ const ACTIONS = {
 
 type Action = keyof typeof ACTIONS;
 
-interface Summary {
+interface Run {
   action: Action;
-  through?: string;
-  resolvedCount: number;
-  unresolvedCount: number;
-  skippedCount: number;
-  firstResults: BulkResult[];
+  results: BulkResult[];
 }
 
 /** Applies an action to all entries that match `filter`, after a dry run that the user confirms. */
@@ -30,19 +27,23 @@ export function BulkActions(props: {
   runAction: (action: () => Promise<Notice | undefined>) => void;
 }) {
   const { filter, runAction } = props;
-  const [dryRun, setDryRun] = useState<Summary>();
+  const [dryRun, setDryRun] = useState<Run>();
+  const [changedResults, setChangedResults] = useState<BulkResult[]>([]);
   const hasFilter = Object.values(filter).some(Boolean);
   const startDryRun = (action: Action) =>
     runAction(async () => {
       setDryRun(undefined);
-      setDryRun(await runPages(action, { ...filter, dryRun: true }));
+      setChangedResults([]);
+      setDryRun({ action, results: await loadDryRun(action, filter) });
       return undefined;
     });
-  const applyAction = ({ action, through }: Summary) =>
+  const applyAction = (shown: Run) =>
     runAction(async () => {
       setDryRun(undefined);
-      const summary = await runPages(action, { ...filter, through });
-      return { text: describeSummary(summary, "were"), isError: summary.unresolvedCount > 0 };
+      const results = await confirmDryRun(shown);
+      setChangedResults(results.filter(isUnresolved));
+      const run = { ...shown, results: [...results, ...shown.results.filter(isUnresolved)] };
+      return { text: describeRun(run, "were"), isError: run.results.some(isUnresolved) };
     });
   return (
     <section class="card bulk" aria-label="Bulk actions">
@@ -58,19 +59,25 @@ export function BulkActions(props: {
         ))}
         {!hasFilter && <span class="muted">Search first to skip or dismiss in bulk.</span>}
       </div>
+      {changedResults.length > 0 && (
+        <>
+          <p>
+            <b>These entries have changed since the dry run, and stay in the inbox.</b>
+          </p>
+          <ResultList results={changedResults} />
+        </>
+      )}
       {dryRun && (
         <>
           <p>
-            <b>Dry run.</b> {describeSummary(dryRun, "would be")}
+            <b>Dry run.</b> {describeRun(dryRun, "would be")}
           </p>
-          {dryRun.firstResults.map((result) => (
-            <ResultLine key={result.transaction} result={result} />
-          ))}
+          <ResultList results={dryRun.results} />
           <div class="buttons">
             <button onClick={() => setDryRun(undefined)}>Cancel</button>
             <button
               class="primary"
-              disabled={dryRun.resolvedCount === 0}
+              disabled={!dryRun.results.some(isResolved)}
               onClick={() => applyAction(dryRun)}
             >
               Confirm
@@ -79,6 +86,25 @@ export function BulkActions(props: {
         </>
       )}
     </section>
+  );
+}
+
+function ResultList({ results }: { results: BulkResult[] }) {
+  const [listedCount, setListedCount] = useState(LISTED_RESULT_STEP);
+  return (
+    <>
+      {results.slice(0, listedCount).map((result) => (
+        <ResultLine key={result.transaction} result={result} />
+      ))}
+      {results.length > listedCount && (
+        <div class="buttons">
+          <b>Further entries that are not listed: {results.length - listedCount}.</b>
+          <button onClick={() => setListedCount(listedCount + LISTED_RESULT_STEP)}>
+            List more
+          </button>
+        </div>
+      )}
+    </>
   );
 }
 
@@ -93,34 +119,41 @@ function ResultLine({ result }: { result: BulkResult }) {
   );
 }
 
-/** Follows the pages of `/v1/inbox/bulk`, and keeps only counts and the first results. */
-async function runPages(action: Action, request: object): Promise<Summary> {
-  const summary: Summary = {
-    action,
-    resolvedCount: 0,
-    unresolvedCount: 0,
-    skippedCount: 0,
-    firstResults: [],
-  };
-  let after: string | null | undefined;
-  while (after !== null) {
-    const body = { action, through: summary.through, ...request, after };
-    const page = await requestJson<BulkPage>("/v1/inbox/bulk", body);
-    for (const result of page.results) {
-      const isResolved = result.outcome === "committed" || result.outcome === "dismissed";
-      summary.resolvedCount += Number(isResolved);
-      summary.unresolvedCount += Number(result.outcome === "unresolved");
-      summary.skippedCount += result.skipped.length;
-    }
-    summary.firstResults = [...summary.firstResults, ...page.results].slice(0, MAX_LISTED_RESULTS);
-    summary.through = page.through;
-    after = page.nextAfter;
-  }
-  return summary;
+function isResolved({ outcome }: BulkResult): boolean {
+  return outcome === "committed" || outcome === "dismissed";
 }
 
-function describeSummary(summary: Summary, tense: "were" | "would be"): string {
-  const { action, resolvedCount, unresolvedCount, skippedCount } = summary;
+function isUnresolved({ outcome }: BulkResult): boolean {
+  return outcome === "unresolved";
+}
+
+async function loadDryRun(action: Action, filter: AddressQuery): Promise<BulkResult[]> {
+  const results: BulkResult[] = [];
+  let page: BulkPage | undefined;
+  do {
+    const position = { through: page?.through, after: page?.nextAfter, limit: PAGE_SIZE };
+    const body = { action, ...filter, ...position, dryRun: true };
+    page = await requestJson<BulkPage>("/v1/inbox/bulk", body);
+    results.push(...page.results);
+  } while (page.nextAfter !== null);
+  return results;
+}
+
+/** Sends the attempts that the dry run would resolve, with the operations that it would skip. */
+async function confirmDryRun({ action, results: shown }: Run): Promise<BulkResult[]> {
+  const confirmed = shown
+    .filter(isResolved)
+    .map(({ transaction, skipped }) => ({ transaction, skipped }));
+  const results: BulkResult[] = [];
+  while (results.length < confirmed.length) {
+    const entries = confirmed.slice(results.length, results.length + PAGE_SIZE);
+    results.push(...(await requestJson<BulkPage>("/v1/inbox/bulk", { action, entries })).results);
+  }
+  return results;
+}
+
+function describeRun({ action, results }: Run, tense: "were" | "would be"): string {
+  const skippedCount = results.reduce((count, { skipped }) => count + skipped.length, 0);
   const skips = action === "skip" ? ` Skipped operations: ${skippedCount}.` : "";
-  return `Transactions that ${tense} ${ACTIONS[action].verb}: ${resolvedCount}.${skips} Left in the inbox: ${unresolvedCount}.`;
+  return `Transactions that ${tense} ${ACTIONS[action].verb}: ${results.filter(isResolved).length}.${skips} Left in the inbox: ${results.filter(isUnresolved).length}.`;
 }

@@ -5,16 +5,24 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.nomadtree.client.Bounds;
 import io.nomadtree.client.Device;
+import io.nomadtree.client.Retry;
 import io.nomadtree.client.TransactionBuilder;
+import io.nomadtree.client.connection.ClientOptions;
+import io.nomadtree.client.store.MemoryStore;
 import io.nomadtree.core.NodeId;
+import io.nomadtree.core.TransactionIds;
 import io.nomadtree.integration.commands.CommandResult;
 import io.nomadtree.integration.device.ClusterTestBase;
+import io.nomadtree.server.auth.Principal;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -108,6 +116,151 @@ class BulkActionsTest extends OfficeTestBase {
     assertThat(summarizeResults(second)).containsExactly("foreign dismissed []");
     assertThat(second.get("nextAfter").isNull()).isTrue();
     assertThat(listInboxKeys()).containsExactly("late");
+  }
+
+  @Test
+  void dryRunJudgesEachEntryAfterTheEarlierOnes() {
+    admin.commit(formatSet("~/west/acme", "stock", 20), formatSet("~/west/acme", "open", 1));
+    rep.sync(SYNC_TIMEOUT);
+    queueOrder("first", order -> order.add(acme, "stock", -8, Bounds.atLeast(0)));
+    queueOrder(
+        "dependent",
+        order -> order.insert(order.resolve(topPath + "/west/acme/first"), "line", Map.of()));
+    queueOrder("second", order -> order.add(acme, "stock", -8, Bounds.atLeast(0)));
+    admin.commit(formatSet("~/west/acme", "stock", 0));
+    rep.sync(SYNC_TIMEOUT);
+    admin.commit(formatSet("~/west/acme", "stock", 20));
+
+    JsonNode dryRun = runBulk("retry", ",'dryRun':true");
+
+    assertThat(summarizeResults(dryRun))
+        .contains("sale committed []")
+        .endsWith("first committed []", "dependent committed []", "second unresolved []");
+    assertThat(summarizeResults(runBulk("retry", ""))).isEqualTo(summarizeResults(dryRun));
+  }
+
+  @Test
+  void dryRunGivesEachEntryTheGrantsOfItsAuthor() {
+    String bolt = admin.getId("~/east/bolt");
+    String guard = "{'op':'expect','node':'~/west/acme','field':'stock','equals':21}";
+    String request =
+        "{'idempotencyKey':'%1$s','metadata':{'businessKey':'%1$s'},'operations':[%2$s,%3$s]}";
+    for (ApiCaller caller : List.of(admin, west)) {
+      caller.post(
+          "/v1/transact",
+          request,
+          testName,
+          guard,
+          "{'op':'add','node':'%s','field':'n','delta':1}".formatted(bolt));
+    }
+    admin.commit(formatSet("~/west/acme", "stock", 21));
+
+    JsonNode dryRun =
+        admin.post(
+            "/v1/inbox/bulk", "{'action':'retry','businessKey':'%s','dryRun':true}", testName);
+
+    assertThat(admin.summarize(dryRun.get("results"), "/outcome"))
+        .containsExactly("committed", "unresolved");
+    assertThat(dryRun.at("/results/1/message").asText()).contains("NOT_AUTHORIZED");
+  }
+
+  @Test
+  void confirmationSkipsOnlyWhatItsDryRunListed(@TempDir Path directory) {
+    String file = directory.resolve("plan.json").toString();
+    queueOrder(
+        "address",
+        order -> {
+          order.set(acme, "street", "rep");
+          order.set(acme, "city", "rep");
+        });
+    admin.commit(formatSet("~/west/acme", "street", "'office'"));
+    rep.sync(SYNC_TIMEOUT);
+    runTransactionsCommand("bulk", "skip", "--dry-run", "--output", file);
+    admin.commit(formatSet("~/west/acme", "city", "'office'"));
+
+    CommandResult confirmation = runTransactionsCommand("bulk", "skip", "--confirm", file);
+
+    assertThat(confirmation.output())
+        .contains(
+            "it would skip the operations [1, 2], and the dry run listed [1]",
+            "Resolved: 2. Still in the inbox: 1.");
+    assertThat(listInboxKeys()).containsExactly("namesake", "foreign", "address");
+    assertThat(runTransactionsCommand("bulk", "skip", "--confirm", file).output())
+        .contains("already resolved");
+    runTransactionsCommand("bulk", "dismiss", "--confirm", file)
+        .assertFailure(1, "is not the --output");
+    assertFails(() -> runBulk("skip", ",'through':'latest'"), "confirm a skip with");
+  }
+
+  @Test
+  void leavesAnEntryThatHasFailedAgainSinceTheDryRun() {
+    JsonNode dryRun = runBulk("dismiss", ",'dryRun':true,'businessKey':'foreign'");
+    JsonNode id = dryRun.at("/results/0/transaction");
+    rep.retry(Retry.of(TransactionIds.parse(id.asText()), rep.getRefusals()));
+    rep.sync(SYNC_TIMEOUT);
+
+    for (JsonNode reply :
+        List.of(
+            runBulk("dismiss", ",'businessKey':'foreign','through':" + dryRun.get("through")),
+            admin.post(
+                "/v1/inbox/bulk", "{'action':'dismiss','entries':[{'transaction':%s}]}", id))) {
+      assertThat(reply.at("/results/0/message").asText()).contains("a later attempt");
+    }
+    assertThat(listInboxKeys()).hasSize(4);
+  }
+
+  @Test
+  void retriesNothingOfARevokedAuthor() {
+    queueOrder("stolen", _ -> {});
+    admin.post("/v1/devices/update", "{'subject':'%s','action':'REVOKE'}", author);
+    assertFails(() -> rep.sync(SYNC_TIMEOUT), "revoked");
+
+    assertThat(admin.summarize(runBulk("retry", "").get("results"), "/outcome"))
+        .hasSize(5)
+        .containsOnly("unresolved");
+    CommandResult.runCommand(
+            "devices", "reinstate", author, "--cluster", ClusterTestBase.getSharedDirectory())
+        .assertSuccess();
+    assertThat(summarizeResults(runBulk("retry", "")))
+        .contains("sale committed []", "stolen unresolved []");
+  }
+
+  @Test
+  void retriesNothingWithTheGrantsOfAnEndedToken() {
+    admin.post("/v1/tokens/end", "{'subject':'%s'}", author);
+
+    assertThat(runBulk("retry", ",'businessKey':'sale'").at("/results/0/message").asText())
+        .contains("token is ended");
+  }
+
+  @Test
+  void retryHasTheGrantsOfTheLastSyncWithoutADownload() {
+    MemoryStore store = new MemoryStore();
+    try (Device device = Device.open(store, ClientOptions.of(cluster.getUrls(), west.token()))) {
+      device.subscribe(topPath);
+      device.sync(SYNC_TIMEOUT);
+      device.transact(
+          order -> {
+            order.setMetadata("order", "reassigned");
+            order.add(acme, "stock", -20, Bounds.atLeast(0));
+          });
+      admin.commit(formatSet("~/west/acme", "stock", 0));
+      device.sync(SYNC_TIMEOUT);
+    }
+    admin.commit(formatSet("~/west/acme", "stock", 20));
+    List<String> paths = List.of(topPath + "/east");
+    String token =
+        cluster
+            .getTokenIssuer()
+            .issueToken(
+                new Principal(author, false, List.of(), paths, List.of()), Duration.ofHours(1));
+    try (Device device = Device.open(store, ClientOptions.of(cluster.getUrls(), token))) {
+      device.transact(order -> order.add(acme, "visitCount", 1));
+      device.upload(SYNC_TIMEOUT);
+    }
+
+    assertThat(runBulk("retry", ",'businessKey':'reassigned'").at("/results/0/message").asText())
+        .contains("NOT_AUTHORIZED");
   }
 
   @Test

@@ -14,6 +14,7 @@ import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.protocol.Verdict;
 import io.nomadtree.server.proto.TransactionFact;
+import io.nomadtree.server.proto.Trial;
 import io.nomadtree.server.tree.NodeHistory;
 import io.nomadtree.server.tree.Writer;
 import io.nomadtree.server.validation.Chain;
@@ -53,21 +54,40 @@ final class Evaluator {
       ResolutionTracker.@Nullable WaitingRetry waitingRetry,
       String author,
       boolean usedRecordedGrants,
-      boolean isConflictHidden) {}
+      boolean isConflictHidden) {
+    Outcome withConflictingIndexes(List<Integer> indexes) {
+      return new Outcome(
+          queued,
+          verdict.toBuilder().addAllConflictingIndexes(indexes).build(),
+          effects,
+          verdictTimestampsByResolution,
+          waitingRetry,
+          author,
+          usedRecordedGrants,
+          isConflictHidden);
+    }
+  }
 
-  private final UploadContext upload;
   private final ReadSet facts;
   private final ReadRequests needs;
   private final Set<Long> takenNonces = new HashSet<>();
   private final WorkingTree tree;
   private final TreeOverlay overlay;
-  private final Chain chain;
-  private final Authorizer authorizer;
-  private final TreeEffects treeEffects;
-  private final Guards guards;
-  private final ResolutionTracker resolutions;
-  private final ClaimResolver claims;
-  private final VerdictBuilder verdicts;
+  private final PredecessorLoader predecessors;
+  private final CurrentAncestors ancestors;
+
+  /** The operations that a preview has left out of the current transaction. */
+  private final List<Integer> skippedIndexes = new ArrayList<>(0);
+
+  // Each transaction of a preview has these for itself.
+  private UploadContext upload;
+  private Chain chain;
+  private Authorizer authorizer;
+  private TreeEffects treeEffects;
+  private Guards guards;
+  private ResolutionTracker resolutions;
+  private ClaimResolver claims;
+  private VerdictBuilder verdicts;
 
   Evaluator(
       UploadContext upload,
@@ -75,7 +95,7 @@ final class Evaluator {
       ReadSet facts,
       PredecessorLoader predecessors,
       long[] timestamps) {
-    this.upload = upload;
+    this.predecessors = predecessors;
     this.facts = facts;
     needs = new ReadRequests(facts, 0);
     NonceSet nonces = new NonceSet(chunk.size());
@@ -98,16 +118,14 @@ final class Evaluator {
     tree = new WorkingTree(facts, needs, nonce -> nonces.contains(nonce) && !isTaken(nonce));
 
     overlay = new TreeOverlay(tree, facts, needs);
+    ancestors = new CurrentAncestors(upload, tree, facts, needs, timestamps);
+    beginChain(upload);
+  }
+
+  private void beginChain(UploadContext upload) {
+    this.upload = upload;
     chain = new Chain(predecessors, upload.epochs());
-    authorizer =
-        new Authorizer(
-            upload,
-            tree,
-            overlay,
-            chain,
-            facts,
-            needs,
-            new CurrentAncestors(upload, tree, facts, needs, timestamps));
+    authorizer = new Authorizer(upload, tree, overlay, chain, facts, needs, ancestors);
     treeEffects = selectEffects();
     guards = new Guards(tree, treeEffects, chain, authorizer, upload.state().getCommutingRuns());
     resolutions = new ResolutionTracker(upload, tree, chain);
@@ -148,6 +166,11 @@ final class Evaluator {
 
   Outcome evaluate(QueuedTransaction queued, long timestamp) {
     TransactionId id = queued.getEnvelope().getId();
+    Trial trial = upload.request().getTrial();
+    if (trial.hasPreview()) {
+      beginChain(upload.withGrants(trial.getPreview().getGrantsOrThrow(id.getNonce())));
+      skippedIndexes.clear();
+    }
     String author = findAuthor(queued.getEnvelope());
     chain.begin(queued.transaction(), timestamp, upload.request().getSubject(), author);
     ClaimResolver.Result claimed = resolveClaim(queued);
@@ -183,7 +206,8 @@ final class Evaluator {
               ErrorCode.LIMIT_EXCEEDED,
               "the transaction writes more than " + MAX_EFFECT_BYTES + " bytes"));
     }
-    return verdicts.commitTransaction(queued, effects, author);
+    Outcome outcome = verdicts.commitTransaction(queued, effects, author);
+    return skippedIndexes.isEmpty() ? outcome : outcome.withConflictingIndexes(skippedIndexes);
   }
 
   private ClaimResolver.Result resolveClaim(QueuedTransaction queued) {
@@ -234,6 +258,10 @@ final class Evaluator {
         isIncomplete = true;
       } catch (Failure failure) {
         if (isIncomplete) {
+          continue;
+        }
+        if (Trials.isSkipped(upload.request().getTrial(), operation.kind(), failure.getVerdict())) {
+          skippedIndexes.add(index);
           continue;
         }
         if (firstFailure == null) {

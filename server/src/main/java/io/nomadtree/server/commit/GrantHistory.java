@@ -3,6 +3,7 @@ package io.nomadtree.server.commit;
 import io.nomadtree.core.Timestamps;
 import io.nomadtree.server.auth.Grants;
 import io.nomadtree.server.proto.DeviceRecord;
+import io.nomadtree.server.proto.DeviceRecordOrBuilder;
 import io.nomadtree.server.proto.RecordedGrants;
 import io.nomadtree.server.proto.UploadRequest;
 import java.util.List;
@@ -14,7 +15,7 @@ import java.util.List;
  * store, or a delayed request, can record other grants with a {@code since} below that watermark.
  * The download's cursor names its grants and watermark, so the next request corrects the record.
  */
-final class GrantHistory {
+public final class GrantHistory {
   /** Exceeds the time from recording a download's grants to selecting its watermark. */
   private static final long MAX_WATERMARK_DELAY = Timestamps.fromDurationMillis(600_000);
 
@@ -77,6 +78,30 @@ final class GrantHistory {
             .setSince(since)
             .setGrants(request.getGrants())
             .setReplacedPreviousAt(entries.isEmpty() ? 0 : request.getKnownPast()));
+  }
+
+  /** Returns the grants of the store's last sync, with or without a download. */
+  public static RecordedGrants getNewestGrants(DeviceRecordOrBuilder device) {
+    RecordedGrants downloaded = device.getGrantsList().getLast();
+    return !downloaded.getIsEnded()
+            && getArrival(device.getLastSyncGrants()) > getArrival(downloaded)
+        ? device.getLastSyncGrants()
+        : downloaded;
+  }
+
+  /** Returns the timestamp at which the store first presented {@code entry}. */
+  public static long getArrival(RecordedGrants entry) {
+    return Math.max(entry.getSince(), entry.getReplacedPreviousAt());
+  }
+
+  /** Makes the request's grants the result of {@link #getNewestGrants}. */
+  static void recordSyncGrants(DeviceRecord.Builder device, UploadRequest request, long clock) {
+    RecordedGrants newest = getNewestGrants(device);
+    if (!newest.getIsEnded() && !newest.getGrants().equals(request.getGrants())) {
+      long since = Math.max(Math.max(clock, request.getKnownPast()), getArrival(newest) + 1);
+      device.setLastSyncGrants(
+          RecordedGrants.newBuilder().setSince(since).setGrants(request.getGrants()));
+    }
   }
 
   /** Removes the leading entries that no cursor can extend to the pin of {@code device}. */

@@ -93,6 +93,12 @@ record QueuedTransaction(
       return Failure.createInvalid(
           ErrorCode.DEVICE_REVOKED, "the device is revoked; the transaction is kept for review");
     }
+    if (context.request().getTrial().hasEntry()) {
+      Failure failure = Trials.checkEntry(context.request().getTrial().getEntry(), context.state());
+      if (failure != null) {
+        return failure;
+      }
+    }
     if (transaction.envelope().getOmission() == Omission.TOO_LARGE) {
       return Failure.createInvalid(
           ErrorCode.LIMIT_EXCEEDED,

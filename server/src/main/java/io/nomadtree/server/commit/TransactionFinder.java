@@ -16,6 +16,7 @@ import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.protocol.TransactionRecord;
 import io.nomadtree.protocol.Verdict;
 import io.nomadtree.protocol.VerdictStatus;
+import io.nomadtree.server.proto.InboxEntryState;
 import io.nomadtree.server.proto.StoredTransaction;
 import io.nomadtree.server.proto.TransactionKeys;
 import io.nomadtree.server.rpc.KeyRange;
@@ -377,11 +378,7 @@ public final class TransactionFinder {
         new VerdictCursor(
             store, prefix, entry.getVerdict().getTimestamp(), memory::reserveTemporary)) {
       for (StoredTransaction retry; (retry = cursor.readNext()) != null; ) {
-        Verdict verdict = retry.getVerdict();
-        if (verdict.getTransaction().getHomeKey() == id.getHomeKey()
-            // No retry of an amendment of waiting work can commit.
-            && verdict.getError().getCode() != ErrorCode.AMENDMENT_REFUSED
-            && (isPastResolve(verdict) || retry.getAuthor().equals(entry.getAuthor()))) {
+        if (isAttemptOf(retry, id, entry.getAuthor())) {
           EarlierAttempt earlier =
               Resolutions.summarizeAttempt(
                   latest == null ? entry.getVerdict() : latest.getVerdict());
@@ -399,6 +396,29 @@ public final class TransactionFinder {
                   latest.getAuthor().equals(entry.getAuthor()) ? "" : entry.getAuthor()));
     }
     return latest;
+  }
+
+  /** Returns whether the inbox would show a newer attempt than that of {@code entry}. */
+  static boolean hasLaterAttempt(KeyValueStore store, InboxEntryState entry) {
+    TransactionId id = entry.getFirstAttempt();
+    byte[] prefix = ShardKeys.TransactionIndex.FAILED_RETRIES.getPrefix(TransactionIds.format(id));
+    try (var cursor = new VerdictCursor(store, prefix, entry.getLatestTimestamp())) {
+      for (StoredTransaction retry; (retry = cursor.readNext()) != null; ) {
+        if (isAttemptOf(retry, id, entry.getAuthor())) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  private static boolean isAttemptOf(
+      StoredTransaction retry, TransactionId firstAttempt, String author) {
+    Verdict verdict = retry.getVerdict();
+    return verdict.getTransaction().getHomeKey() == firstAttempt.getHomeKey()
+        // No retry of an amendment of waiting work can commit.
+        && verdict.getError().getCode() != ErrorCode.AMENDMENT_REFUSED
+        && (isPastResolve(verdict) || retry.getAuthor().equals(author));
   }
 
   /**

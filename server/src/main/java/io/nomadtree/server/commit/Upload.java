@@ -74,7 +74,9 @@ record Upload(
         return new Upload(context, storedVerdicts, chunk, true);
       }
       boolean continuesChain =
-          chunk.isEmpty() || predecessor == chunk.getLast().getEnvelope().getId().getNonce();
+          chunk.isEmpty()
+              || request.getTrial().hasPreview()
+              || predecessor == chunk.getLast().getEnvelope().getId().getNonce();
       if (stored != null || !continuesChain || !nonces.add(transaction.getId().getNonce())) {
         break;
       }

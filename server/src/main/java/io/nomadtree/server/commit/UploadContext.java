@@ -1,5 +1,6 @@
 package io.nomadtree.server.commit;
 
+import com.google.protobuf.ByteString;
 import io.nomadtree.core.Resolutions;
 import io.nomadtree.core.Timestamps;
 import io.nomadtree.core.TransactionIds;
@@ -79,6 +80,25 @@ record UploadContext(
         new SourceLoader(sources, request.getKnownPast()),
         ConcurrentHashMap.newKeySet(),
         new AtomicBoolean(),
+        epochs,
+        currentTimestamp);
+  }
+
+  /** Returns the context for one transaction of a preview, whose store has no pin. */
+  UploadContext withGrants(ByteString serializedGrants) {
+    GrantSet other = Messages.parse(GrantSet.parser(), serializedGrants);
+    return new UploadContext(
+        request,
+        Grants.of(other),
+        other,
+        null,
+        isRevoked,
+        state,
+        transactions,
+        ancestors,
+        sources,
+        blockedShardIds,
+        hasRevokedLeases,
         epochs,
         currentTimestamp);
   }
@@ -174,6 +194,7 @@ record UploadContext(
     if (request.getNeedsPin()) {
       GrantHistory.recordGrants(updated, request, clock);
     }
+    GrantHistory.recordSyncGrants(updated, request, clock);
     GrantHistory.removeEntriesBelowPin(updated, state.getCounters().getHorizon());
     boolean hasChanged = !Objects.equals(updated.build(), device);
     if (hasChanged) {

@@ -1,38 +1,38 @@
 package io.nomadtree.server.office;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.core.Resolutions;
-import io.nomadtree.core.RetryConflict;
 import io.nomadtree.core.Timestamps;
 import io.nomadtree.core.TransactionIds;
-import io.nomadtree.core.retry.Amendments;
-import io.nomadtree.core.retry.Replayer;
 import io.nomadtree.protocol.FindTransactionsRequest;
 import io.nomadtree.protocol.FindTransactionsResponse;
-import io.nomadtree.protocol.GuardFailure;
-import io.nomadtree.protocol.Operation;
 import io.nomadtree.protocol.Transaction;
+import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.protocol.TransactionRecord;
-import io.nomadtree.protocol.Verdict;
-import io.nomadtree.protocol.VerdictStatus;
+import io.nomadtree.server.commit.Trials;
 import io.nomadtree.server.json.Arguments;
 import io.nomadtree.server.json.Json;
 import io.nomadtree.server.json.TransactionJson;
 import io.nomadtree.server.json.ValueJson;
-import java.util.EnumSet;
+import io.nomadtree.server.office.BulkEvaluation.Action;
+import io.nomadtree.server.office.BulkEvaluation.Draft;
+import io.nomadtree.server.office.BulkEvaluation.IneligibleEntryException;
+import io.nomadtree.server.office.BulkEvaluation.Result;
+import io.nomadtree.server.rpc.ClusterVersion;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * One page of {@code /v1/inbox/bulk}. It resolves the entries one at a time, so it holds one page
- * and one retry. Nobody reviews the single entries, so a retry consents to nothing, never gets the
- * caller's grants, and is stored only if it commits.
+ * One page of {@code /v1/inbox/bulk}. A dry run evaluates the page at once, and a real run resolves
+ * its entries one at a time.
  */
 final class BulkActions {
   private static final int DEFAULT_ENTRY_COUNT = 100;
@@ -41,35 +41,21 @@ final class BulkActions {
   /** A page ends after this time, so that its reply precedes the timeouts of clients. */
   private static final long MAX_PAGE_NANOS = TimeUnit.SECONDS.toNanos(10);
 
-  /** Leaving out a write can make a later operation conflict. */
-  private static final int MAX_SKIP_ROUND_COUNT = 10;
+  private static final Result LATER_ATTEMPT = Result.ofProblem(Trials.LATER_ATTEMPT_MESSAGE);
 
-  /** Skipping any other kind would drop an order's nodes, or bypass its guard. */
-  private static final Set<Operation.KindCase> SKIPPABLE_KINDS =
-      EnumSet.of(
-          Operation.KindCase.SET,
-          Operation.KindCase.REPOINT,
-          Operation.KindCase.MOVE,
-          Operation.KindCase.RENAME,
-          Operation.KindCase.ADD,
-          Operation.KindCase.MAX,
-          Operation.KindCase.MIN,
-          Operation.KindCase.DELETE,
-          Operation.KindCase.MERGE);
-
-  private enum Action {
-    RETRY,
-    SKIP,
-    DISMISS
-  }
+  /** One of the request's {@code entries}: what a dry run has shown. */
+  private record Confirmation(TransactionId attempt, List<Integer> skippedIndexes) {}
 
   private final ClusterAccess cluster;
   private final Action action;
-  private final boolean isDryRun;
+  private final BulkEvaluation evaluation;
+  private final long startNanos;
+  private final ObjectNode reply = Json.createObject();
+  private final ArrayNode results = reply.putArray("results");
 
   private BulkActions(ClusterAccess cluster, Arguments request) {
     this.cluster = cluster;
-    isDryRun = request.getFlag("dryRun");
+    startNanos = cluster.runtime().nanoClock().getAsLong();
     action =
         switch (request.getText("action")) {
           case "retry" -> Action.RETRY;
@@ -80,131 +66,218 @@ final class BulkActions {
                   "\"action\" is \"%s\"; expected \"retry\", \"skip\" or \"dismiss\""
                       .formatted(other));
         };
+    evaluation = new BulkEvaluation(cluster, action);
   }
 
   static ObjectNode resolvePage(ClusterAccess cluster, Arguments request) {
     cluster.checkAdministrator();
-    return new BulkActions(cluster, request).resolveEntries(request);
+    cluster.getClusterVersion().requireActive(ClusterVersion.RELEASE_0_5, "a bulk action");
+    BulkActions actions = new BulkActions(cluster, request);
+    return request.hasValue("entries")
+        ? actions.resolveConfirmed(request)
+        : actions.resolveMatches(request);
   }
 
-  private ObjectNode resolveEntries(Arguments request) {
-    long startNanos = cluster.runtime().nanoClock().getAsLong();
+  private ObjectNode resolveConfirmed(Arguments request) {
+    if (request.getFlag("dryRun")
+        || Stream.of("reason", "author", "businessKey", "through", "after")
+            .anyMatch(request::hasValue)) {
+      throw Arguments.createMalformed(
+          "\"entries\" excludes \"dryRun\", \"through\", \"after\" and the filters");
+    }
+    List<Confirmation> confirmations =
+        request.getOptionalList("entries").stream().map(BulkActions::parseConfirmation).toList();
+    for (Confirmation confirmation : confirmations) {
+      if (isPageFull() || results.size() == MAX_ENTRY_COUNT) {
+        break;
+      }
+      TransactionRecord attempt = TransactionListing.loadFailure(cluster, confirmation.attempt);
+      Transaction transaction = attempt.getTransaction();
+      String author =
+          (transaction.hasFirstAttempt()
+                  ? TransactionListing.loadFailure(cluster, transaction.getFirstAttempt())
+                  : attempt)
+              .getAuthor();
+      addResult(attempt, author, resolveAttempt(attempt, confirmation.skippedIndexes));
+    }
+    return reply
+        .put("through", Timestamps.format(cluster.getLatestTimestamp()))
+        .putNull("nextAfter");
+  }
+
+  private static Confirmation parseConfirmation(JsonNode json) {
+    Arguments entry = new Arguments(json, "an item of \"entries\"");
+    entry.allowKeys("transaction", "skipped");
+    return new Confirmation(
+        TransactionIds.parse(entry.getText("transaction")),
+        entry.getOptionalList("skipped").stream()
+            .map(index -> Arguments.toCount(index, "an item of \"skipped\""))
+            .sorted()
+            .toList());
+  }
+
+  private ObjectNode resolveMatches(Arguments request) {
+    boolean isDryRun = request.getFlag("dryRun");
     FindTransactionsRequest.Builder find = TransactionListing.parseFilter(request);
     if (action != Action.RETRY
         && (find.getReason() + find.getAuthor() + find.getBusinessKey()).isEmpty()) {
       throw Arguments.createMalformed(
           "a bulk skip or dismissal needs \"reason\", \"author\" or \"businessKey\"");
     }
+    if (action == Action.SKIP && !isDryRun && request.hasValue("through")) {
+      throw Arguments.createMalformed(
+          "\"through\" does not tell which operations a dry run has skipped; confirm a skip with \"entries\"");
+    }
     long through = cluster.getTimestamp(request, "through");
     FindTransactionsResponse page =
-        TransactionListing.findTransactions(
-            cluster,
-            find.setUnresolvedOnly(true)
-                .setWithDependencyRedirects(true)
-                .setAfterTimestamp(cluster.findTimestamp(request, "after").orElse(0))
+        listEntries(
+            find.setAfterTimestamp(cluster.findTimestamp(request, "after").orElse(0))
                 .setBeforeTimestamp(through + 1)
                 .setMaxRecordCount(request.getLimit(DEFAULT_ENTRY_COUNT, MAX_ENTRY_COUNT)));
-
-    ObjectNode reply = Json.createObject().put("through", Timestamps.format(through));
-    ArrayNode results = reply.putArray("results");
-    long lastTimestamp = 0;
-    for (TransactionRecord entry : page.getRecordsList()) {
-      results.add(resolveEntry(entry));
-      lastTimestamp = entry.getVerdict().getTimestamp();
-      if (cluster.runtime().nanoClock().getAsLong() - startNanos > MAX_PAGE_NANOS) {
-        break;
-      }
+    if (isDryRun) {
+      previewEntries(page.getRecordsList(), through);
+    } else {
+      resolveEntries(page.getRecordsList(), through);
     }
     boolean hasMore = page.getHasMore() || results.size() < page.getRecordsCount();
-    return reply.put("nextAfter", ValueJson.formatTimestamp(hasMore ? lastTimestamp : 0));
+    long nextAfter = hasMore ? page.getRecords(results.size() - 1).getVerdict().getTimestamp() : 0;
+    return reply
+        .put("through", Timestamps.format(through))
+        .put("nextAfter", ValueJson.formatTimestamp(nextAfter));
   }
 
-  private ObjectNode resolveEntry(TransactionRecord entry) {
-    Transaction latest = Resolutions.getLatestAttempt(entry).getTransaction();
-    ObjectNode result =
-        Json.createObject()
-            .put("transaction", TransactionIds.format(latest.getId()))
-            .put("author", entry.getAuthor())
+  private FindTransactionsResponse listEntries(FindTransactionsRequest.Builder find) {
+    return TransactionListing.findTransactions(
+        cluster, find.setUnresolvedOnly(true).setWithDependencyRedirects(true));
+  }
+
+  private boolean isPageFull() {
+    return !results.isEmpty() && isPastDeadline();
+  }
+
+  private boolean isPastDeadline() {
+    return cluster.runtime().nanoClock().getAsLong() - startNanos > MAX_PAGE_NANOS;
+  }
+
+  private static boolean hasFailedAfter(TransactionRecord entry, long timestamp) {
+    return Resolutions.getLatestAttempt(entry).getVerdict().getTimestamp() > timestamp;
+  }
+
+  /** The page ends before the first entry that does not fit in its one evaluation. */
+  private void previewEntries(List<TransactionRecord> entries, long through) {
+    SnapshotTree snapshot = new SnapshotTree(cluster, cluster.getLatestTimestamp());
+    RetryQueue queue = new RetryQueue(cluster, snapshot, cluster.runtime().random().nextLong() | 1);
+    List<Draft> drafts = new ArrayList<>();
+    Map<Integer, Result> problemsByIndex = new HashMap<>();
+    int operationCount = 0;
+    for (int index = 0;
+        index < entries.size()
+            && (index == 0
+                || (operationCount < RetryQueue.MAX_TRIAL_OPERATION_COUNT && !isPastDeadline()));
+        index++) {
+      try {
+        if (hasFailedAfter(entries.get(index), through)) {
+          problemsByIndex.put(index, LATER_ATTEMPT);
+        } else {
+          drafts.add(evaluation.createDraft(queue, entries.get(index), List.of()));
+          operationCount += drafts.getLast().transaction().getOperationsCount();
+        }
+      } catch (IneligibleEntryException e) {
+        problemsByIndex.put(index, e.toResult());
+      }
+    }
+    Iterator<Result> previews =
+        (drafts.isEmpty() ? List.<Result>of() : evaluation.previewDrafts(drafts)).iterator();
+    for (int index = 0; problemsByIndex.containsKey(index) || previews.hasNext(); index++) {
+      TransactionRecord entry = entries.get(index);
+      Result problem = problemsByIndex.get(index);
+      addResult(
+          Resolutions.getLatestAttempt(entry),
+          entry.getAuthor(),
+          problem != null ? problem : previews.next());
+    }
+  }
+
+  private void resolveEntries(List<TransactionRecord> entries, long through) {
+    for (int index = 0; index < entries.size() && !isPageFull(); index++) {
+      TransactionRecord entry = entries.get(index);
+      TransactionRecord attempt = Resolutions.getLatestAttempt(entry);
+      addResult(
+          attempt,
+          entry.getAuthor(),
+          hasFailedAfter(entry, through) ? LATER_ATTEMPT : resolveAttempt(attempt, null));
+    }
+  }
+
+  /**
+   * Resolves the work of {@code attempt}, if that is still its latest one.
+   *
+   * @param confirmedSkips the operations that a dry run has skipped, or null without one
+   */
+  private Result resolveAttempt(TransactionRecord attempt, @Nullable List<Integer> confirmedSkips) {
+    TransactionId firstAttempt = Resolutions.getFirstAttempt(attempt.getTransaction());
+    // The entry is read after the base, so that the upload is redacted for each later erasure.
+    SnapshotTree snapshot = new SnapshotTree(cluster, cluster.getLatestTimestamp());
+    List<TransactionRecord> entries =
+        listEntries(FindTransactionsRequest.newBuilder().setTransaction(firstAttempt))
+            .getRecordsList();
+    Result result;
+    if (entries.isEmpty()) {
+      result = Result.ALREADY_RESOLVED;
+    } else if (!Resolutions.getLatestAttempt(entries.getFirst())
+        .getTransaction()
+        .getId()
+        .equals(attempt.getTransaction().getId())) {
+      result = LATER_ATTEMPT;
+    } else {
+      try {
+        result = commitEntry(entries.getFirst(), snapshot, confirmedSkips);
+      } catch (IneligibleEntryException e) {
+        result = e.toResult();
+      }
+    }
+    if (result.equals(Result.ALREADY_RESOLVED)) {
+      TransactionRecord resolved = TransactionListing.loadFailure(cluster, firstAttempt);
+      cluster.getUploads().waitForOwnResolution(resolved.getResolution().getResolvedBy());
+    }
+    return result;
+  }
+
+  private Result commitEntry(
+      TransactionRecord entry, SnapshotTree snapshot, @Nullable List<Integer> confirmedSkips)
+      throws IneligibleEntryException {
+    long homeKey = entry.getTransaction().getId().getHomeKey();
+    List<Integer> skippedIndexes = List.of();
+    if (action == Action.SKIP) {
+      Draft whole =
+          evaluation.createDraft(new RetryQueue(cluster, snapshot, homeKey), entry, List.of());
+      Result preview = evaluation.previewDrafts(List.of(whole)).getFirst();
+      if (!preview.outcome().equals("committed")) {
+        return preview;
+      }
+      skippedIndexes = preview.skippedIndexes();
+    }
+    if (confirmedSkips != null && !confirmedSkips.equals(skippedIndexes)) {
+      return Result.ofProblem(
+          "the entry has changed: it would skip the operations %s, and the dry run listed %s"
+              .formatted(skippedIndexes, confirmedSkips));
+    }
+    return evaluation.commitDraft(
+        evaluation.createDraft(new RetryQueue(cluster, snapshot, homeKey), entry, skippedIndexes));
+  }
+
+  private void addResult(TransactionRecord attempt, String author, Result result) {
+    Transaction transaction = attempt.getTransaction();
+    ObjectNode json =
+        results
+            .addObject()
+            .put("transaction", TransactionIds.format(transaction.getId()))
+            .put("author", author)
+            .put("outcome", result.outcome())
+            .put("message", result.message())
             .set(
                 "businessKey",
-                TransactionJson.formatMetadata(latest.getMetadata()).get("businessKey"));
-    result.putArray("skipped");
-    try {
-      return action == Action.DISMISS ? dismissEntry(entry, result) : retryEntry(entry, result);
-    } catch (NomadtreeException e) {
-      if (!Resolutions.isUnreplayable(e)) {
-        throw e;
-      }
-      return addProblem(result, String.valueOf(e.getMessage()));
-    }
-  }
-
-  private ObjectNode dismissEntry(TransactionRecord entry, ObjectNode result) {
-    RetryQueue queue = RetryQueue.createLatest(cluster, entry);
-    queue.addDismissal(Resolutions.getLatestAttempt(entry).getTransaction());
-    return addOutcome(result, queue.uploadTrial(cluster, !isDryRun), "dismissed");
-  }
-
-  private ObjectNode retryEntry(TransactionRecord entry, ObjectNode result) {
-    ClusterAccess uploader = RetryAuthority.selectUploader(cluster, entry, List.of());
-    TransactionRecord.Builder unconsented = Resolutions.getLatestAttempt(entry).toBuilder();
-    unconsented.getVerdictBuilder().clearFoundValue();
-    TransactionRecord attempt =
-        WaitingVerdicts.refreshConflicts(uploader, unconsented.build(), Set.of());
-    RetryQueue queue = RetryQueue.createLatest(cluster, entry);
-    Set<Integer> skippedIndexes = new TreeSet<>();
-    for (int round = 1; ; round++) {
-      List<RetryConflict> conflicts = queueRetry(queue, attempt, skippedIndexes);
-      if (conflicts.isEmpty()) {
-        break;
-      }
-      Optional<RetryConflict> obstacle =
-          conflicts.stream().filter(conflict -> !isSkippable(conflict)).findFirst();
-      if (obstacle.isPresent() || round == MAX_SKIP_ROUND_COUNT) {
-        RetryConflict conflict = obstacle.orElse(conflicts.getFirst());
-        return addProblem(
-            result, "operation %d: %s".formatted(conflict.operationIndex(), conflict.message()));
-      }
-      conflicts.forEach(conflict -> skippedIndexes.add(conflict.operationIndex()));
-    }
-    Verdict verdict = queue.uploadTrial(uploader, !isDryRun);
-    if (verdict.getStatus() == VerdictStatus.COMMITTED) {
-      skippedIndexes.forEach(result.withArrayProperty("skipped")::add);
-    }
-    return addOutcome(result, verdict, "committed");
-  }
-
-  private List<RetryConflict> queueRetry(
-      RetryQueue queue, TransactionRecord attempt, Set<Integer> skippedIndexes) {
-    Amendments amendments = new Amendments(attempt.getTransaction());
-    skippedIndexes.forEach(index -> amendments.replaceOperation(index, _ -> {}));
-    Replayer replayer = new Replayer(Map.of(), cluster.runtime().random());
-    return queue.addRetry(
-        attempt.getTransaction(), draft -> replayer.replayAmended(attempt, amendments, draft));
-  }
-
-  /** Returns whether {@code conflict} is a write that meets another one. */
-  private boolean isSkippable(RetryConflict conflict) {
-    return action == Action.SKIP
-        && conflict.consentToken() != null
-        && SKIPPABLE_KINDS.contains(conflict.operation().getKindCase());
-  }
-
-  private static ObjectNode addOutcome(ObjectNode result, Verdict verdict, String success) {
-    if (verdict.getStatus() == VerdictStatus.COMMITTED) {
-      return result.put("outcome", success).putNull("message");
-    }
-    if (verdict.getGuardFailure() == GuardFailure.ALREADY_RESOLVED) {
-      return result.put("outcome", "alreadyResolved").putNull("message");
-    }
-    return addProblem(
-        result,
-        verdict.hasError()
-            ? verdict.getError().getCode() + ": " + verdict.getError().getMessage()
-            : "the commit refuses it with " + verdict.getGuardFailure());
-  }
-
-  private static ObjectNode addProblem(ObjectNode result, String message) {
-    return result.put("outcome", "unresolved").put("message", message);
+                TransactionJson.formatMetadata(transaction.getMetadata()).get("businessKey"));
+    result.skippedIndexes().forEach(json.putArray("skipped")::add);
   }
 }

@@ -56,16 +56,8 @@ final class DraftForwarding {
   }
 
   /** Returns DELETE or MERGE for a node that is not live, or null if it has never existed. */
-  @Nullable OperationKind findEndingKind(NodeId node) {
+  private @Nullable OperationKind findEndingKind(NodeId node) {
     return findEnding(node).kind;
-  }
-
-  /** Returns the start of the node's last validity interval in the snapshot, or 0. */
-  long readValidFrom(NodeId node) {
-    long timestamp = tree.getSnapshot().getTimestamp();
-    Header header =
-        cluster.getPaths().loadPositions(List.of(node), timestamp).findHeader(node, timestamp);
-    return header == null ? 0 : header.creator().timestamp();
   }
 
   /** Returns {@code operation} with the live targets of its merged nodes, where they have one. */

@@ -2,14 +2,12 @@ package io.nomadtree.server.office;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.nomadtree.core.TransactionIds;
-import io.nomadtree.protocol.CommittedOperation;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.TransactionRecord;
 import io.nomadtree.protocol.Verdict;
 import io.nomadtree.server.json.Arguments;
 import io.nomadtree.server.json.Json;
 import io.nomadtree.server.json.TransactionJson;
-import io.nomadtree.server.proto.StoredTransaction;
 import java.util.List;
 
 /**
@@ -63,22 +61,11 @@ final class InboxActions {
     TransactionRecord current =
         TransactionListing.loadFailure(cluster, firstAttempt.getTransaction().getId());
     if (verdicts.isEmpty() && current.hasResolution()) {
-      waitForOwnResolution(current.getResolution().getResolvedBy());
+      cluster.getUploads().waitForOwnResolution(current.getResolution().getResolvedBy());
       if (reply.has("conflicts")) {
         reply.putArray("conflicts");
       }
     }
     return reply.set("resolution", TransactionJson.formatResolution(current));
-  }
-
-  /** The reply to a repeated request acknowledges the commit of its first copy. */
-  private void waitForOwnResolution(CommittedOperation resolve) {
-    StoredTransaction stored =
-        resolve.getAuthor().equals(cluster.principal().subject())
-            ? cluster.findTransaction(resolve.getTransaction())
-            : null;
-    if (stored != null) {
-      cluster.getUploads().waitUntilApplied(stored);
-    }
   }
 }

@@ -40,6 +40,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -75,6 +76,9 @@ final class InboxRetry {
   private Map<TransactionId, List<Redirect>> dependencyRedirects = Map.of();
 
   private @Nullable Replayer dependentReplayer;
+
+  /** By their index in the retry, the operations that fail whatever is consented to. */
+  private Map<Integer, Replayer.Failure> failures = Map.of();
 
   private InboxRetry(
       ClusterAccess cluster,
@@ -129,9 +133,9 @@ final class InboxRetry {
             ? cluster.checkPast(Timestamps.parse(base.group(1)))
             : cluster.getTimestamp(request, "base");
     InboxRetry retry = new InboxRetry(cluster, request, attempt, firstAttempt, timestamp);
-    if (!retry.queueRetries(reply, retry.consentedIndexes)) {
+    if (!retry.queueRetries(reply, retry.consentedIndexes, request.hasValue("base"))) {
       retry = new InboxRetry(cluster, request, attempt, firstAttempt, cluster.getLatestTimestamp());
-      retry.queueRetries(reply, Set.of());
+      retry.queueRetries(reply, Set.of(), /* isBaseRequested= */ false);
     }
     return request.getFlag("dryRun")
         ? List.of()
@@ -142,7 +146,7 @@ final class InboxRetry {
    * Queues the attempt and its dependents, or lists their conflicts. Returns false if {@code
    * consents} refers to another listing.
    */
-  private boolean queueRetries(ObjectNode reply, Set<Integer> consents) {
+  private boolean queueRetries(ObjectNode reply, Set<Integer> consents, boolean isBaseRequested) {
     reply.put("base", formatBase(List.of()));
     ArrayNode listed = reply.putArray("conflicts");
     if (firstAttempt.hasResolution()) {
@@ -154,8 +158,8 @@ final class InboxRetry {
     TransactionRecord refusal = loadRefusal();
     TransactionRecord.Builder unconsented = refusal.toBuilder();
     unconsented.getVerdictBuilder().clearFoundValue();
-    Amendments amendments = new Amendments(attempt.getTransaction());
-    skippedIndexes.forEach(index -> amendments.replaceOperation(index, _ -> {}));
+    failures = findFailures(unconsented.build(), isBaseRequested);
+    Amendments amendments = createAmendments();
     List<RetryConflict> conflicts = queueAttempt(unconsented.build(), amendments);
     String base = formatBase(conflicts);
     reply.put("base", base);
@@ -181,6 +185,37 @@ final class InboxRetry {
       queueDependents(formatter, listed);
     }
     return true;
+  }
+
+  private Amendments createAmendments() {
+    Amendments amendments = new Amendments(attempt.getTransaction());
+    skippedIndexes.forEach(index -> amendments.replaceOperation(index, _ -> {}));
+    return amendments;
+  }
+
+  /**
+   * Evaluates a retry that consents to all conflicts, so that each operation meets their effects.
+   */
+  private Map<Integer, Replayer.Failure> findFailures(
+      TransactionRecord refusal, boolean isBaseRequested) {
+    Amendments amendments = createAmendments();
+    List<RetryConflict> conflicts = new ArrayList<>();
+    Supplier<Transaction> drafter =
+        () ->
+            queue
+                .createSibling()
+                .draftRetry(
+                    attempt.getTransaction(),
+                    draft ->
+                        conflicts.addAll(
+                            new Replayer(redirects, cluster.runtime().random())
+                                .replayAmended(refusal, amendments, draft)));
+    Transaction retry = drafter.get();
+    List<String> tokens =
+        conflicts.stream().map(RetryConflict::consentToken).filter(Objects::nonNull).toList();
+    tokens.forEach(amendments::addConsent);
+    return RetryFailures.findFailures(
+        cluster, tokens.isEmpty() ? retry : drafter.get(), isBaseRequested);
   }
 
   /** Returns the attempt with what its retry must know of the work that has been decided since. */
@@ -209,13 +244,22 @@ final class InboxRetry {
               Objects.requireNonNull(dependentReplayer));
       listed.addAll(formatter.formatConflicts(dependent, conflicts));
     }
+    queue
+        .removeFailingDependents()
+        .forEach(
+            (dependent, conflict) ->
+                listed.addAll(formatter.formatConflicts(dependent, List.of(conflict))));
   }
 
   private List<RetryConflict> queueAttempt(TransactionRecord record, Amendments amendments) {
     Replayer replayer = new Replayer(redirects, cluster.runtime().random());
     dependentReplayer = replayer;
     return queue.addRetry(
-        attempt.getTransaction(), draft -> replayer.replayAmended(record, amendments, draft));
+        attempt.getTransaction(),
+        draft -> {
+          draft.setFailures(failures);
+          return replayer.replayAmended(record, amendments, draft);
+        });
   }
 
   private List<Redirect> loadDependencyRedirects() {

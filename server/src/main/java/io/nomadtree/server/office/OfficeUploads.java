@@ -3,6 +3,7 @@ package io.nomadtree.server.office;
 import static io.nomadtree.server.office.ClusterAccess.await;
 
 import io.nomadtree.core.Limits;
+import io.nomadtree.protocol.CommittedOperation;
 import io.nomadtree.protocol.Omission;
 import io.nomadtree.protocol.SyncRequest;
 import io.nomadtree.protocol.Transaction;
@@ -31,6 +32,17 @@ record OfficeUploads(ClusterAccess access) {
         && stored.getContentHash().isEmpty()
         && transaction.getOmission() != Omission.FORCED_REJOIN) {
       uploadTransactions(List.of(transaction));
+    }
+  }
+
+  /** The reply to a repeated request acknowledges the commit of its first copy. */
+  void waitForOwnResolution(CommittedOperation resolve) {
+    StoredTransaction stored =
+        resolve.getAuthor().equals(access.principal().subject())
+            ? access.findTransaction(resolve.getTransaction())
+            : null;
+    if (stored != null) {
+      waitUntilApplied(stored);
     }
   }
 
@@ -72,13 +84,18 @@ record OfficeUploads(ClusterAccess access) {
   }
 
   Verdict uploadTrial(Transaction transaction, Trial trial) {
+    return uploadTrials(List.of(transaction), trial).getFirst();
+  }
+
+  /** Returns the verdicts of a prefix of {@code transactions}, which have one base. */
+  List<Verdict> uploadTrials(List<Transaction> transactions, Trial trial) {
     return await(
-        Trials.uploadTrial(
+        Trials.uploadTrials(
             access.reads().router(),
             access.principal().subject(),
             Grants.toGrantSet(access.principal()).toByteString(),
-            transaction,
-            transaction.getBase(),
+            transactions,
+            transactions.getFirst().getBase(),
             trial));
   }
 }

@@ -5,6 +5,8 @@ import io.nomadtree.core.NodeId;
 import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.protocol.TransactionRecord;
 import io.nomadtree.server.auth.Principal;
+import io.nomadtree.server.commit.GrantHistory;
+import io.nomadtree.server.proto.DeviceRecord;
 import io.nomadtree.server.proto.GrantSet;
 import io.nomadtree.server.proto.InspectionRequest;
 import io.nomadtree.server.proto.RecordedGrants;
@@ -15,12 +17,14 @@ import java.util.Collection;
 import java.util.List;
 
 /**
- * Selects the grants and roles of the office's retries. A verdict reports only the first failure,
- * so a conflict can hide an operation that its author may not make.
+ * The grants and roles of the office's retries: the newest that the author's store has presented. A
+ * verdict reports only the first failure, so a conflict can hide an operation that its author may
+ * not make.
+ *
+ * @param grants a serialized {@link GrantSet}, which is empty if the server has none
+ * @param timestamp when the store last presented them
  */
-final class RetryAuthority {
-  private RetryAuthority() {}
-
+record RetryAuthority(ByteString grants, long timestamp) {
   /**
    * Returns the caller with the grants and roles of the author of {@code firstAttempt}.
    *
@@ -28,38 +32,52 @@ final class RetryAuthority {
    */
   static ClusterAccess selectUploader(
       ClusterAccess cluster, TransactionRecord firstAttempt, Collection<NodeId> chosenNodes) {
-    if (firstAttempt.getAuthor().equals(cluster.principal().subject())) {
-      return cluster;
-    }
-    GrantSet grants = Messages.parse(GrantSet.parser(), loadGrants(cluster, firstAttempt));
-    return cluster.withPrincipal(
-        new Principal(
-            cluster.principal().subject(),
-            grants.getAdministrator(),
-            /* isSupport= */ false,
-            grants.getReadPathsList(),
-            grants.getWritePathsList(),
-            grants.getAddPathsList(),
-            grants.getRolesList(),
-            /* isDelegate= */ true,
-            List.copyOf(chosenNodes)));
+    return firstAttempt.getAuthor().equals(cluster.principal().subject())
+        ? cluster
+        : load(cluster, firstAttempt).createDelegate(cluster, chosenNodes);
   }
 
-  /** Returns the grants of the store's last download, or else those of the upload, or else none. */
-  private static ByteString loadGrants(ClusterAccess cluster, TransactionRecord firstAttempt) {
+  static RetryAuthority load(ClusterAccess cluster, TransactionRecord firstAttempt) {
     TransactionId id = firstAttempt.getTransaction().getId();
+    long uploadTimestamp = firstAttempt.getVerdict().getTimestamp();
     StoreQuery.Builder query =
         StoreQuery.newBuilder().setSubject(firstAttempt.getAuthor()).setHomeKey(id.getHomeKey());
-    List<RecordedGrants> recorded =
+    DeviceRecord store =
         cluster
             .getCalls()
             .callOwner(id.getHomeKey(), InspectionRequest.newBuilder().setStore(query))
-            .getStore()
-            .getGrantsList();
-    if (!recorded.isEmpty() && !recorded.getLast().getIsEnded()) {
-      return recorded.getLast().getGrants();
+            .getStore();
+    RecordedGrants newest =
+        store.getGrantsCount() == 0 ? null : GrantHistory.getNewestGrants(store);
+    RetryAuthority ofStore =
+        newest == null || newest.getIsEnded()
+            ? new RetryAuthority(ByteString.EMPTY, uploadTimestamp)
+            : new RetryAuthority(
+                newest.getGrants(), Math.max(store.getSyncedAt(), uploadTimestamp));
+    if (newest != null
+        && !newest.getIsEnded()
+        && GrantHistory.getArrival(newest) >= uploadTimestamp) {
+      return ofStore;
     }
+    // Releases before 0.5.0 have recorded only the grants of downloads.
     StoredTransaction stored = cluster.findTransaction(id);
-    return stored == null ? ByteString.EMPTY : stored.getGrants();
+    return stored == null || !stored.hasGrants() || stored.getGrants().equals(ofStore.grants)
+        ? ofStore
+        : new RetryAuthority(stored.getGrants(), uploadTimestamp);
+  }
+
+  ClusterAccess createDelegate(ClusterAccess cluster, Collection<NodeId> chosenNodes) {
+    GrantSet parsed = Messages.parse(GrantSet.parser(), grants);
+    return cluster.withPrincipal(
+        new Principal(
+            cluster.principal().subject(),
+            parsed.getAdministrator(),
+            /* isSupport= */ false,
+            parsed.getReadPathsList(),
+            parsed.getWritePathsList(),
+            parsed.getAddPathsList(),
+            parsed.getRolesList(),
+            /* isDelegate= */ true,
+            List.copyOf(chosenNodes)));
   }
 }

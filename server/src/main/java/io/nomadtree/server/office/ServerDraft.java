@@ -29,6 +29,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -42,7 +43,6 @@ final class ServerDraft implements OperationSink, Replayer.Draft {
   private final Grants grants;
   private final DraftTree tree;
   private final DraftForwarding forwarding;
-  private final GuardTrial trial;
   private final ReferenceTrial referenceTrial;
   private final Transaction.Builder transaction;
   private final FallbackRestriction restriction = new FallbackRestriction();
@@ -56,6 +56,7 @@ final class ServerDraft implements OperationSink, Replayer.Draft {
   private @Nullable ViewRules rules;
 
   private boolean hasMerge;
+  private Map<Integer, Replayer.Failure> failuresByIndex = Map.of();
 
   /** The draft's operations are applied to {@code tree}. */
   ServerDraft(ClusterAccess cluster, TransactionId id, DraftTree tree) {
@@ -67,7 +68,6 @@ final class ServerDraft implements OperationSink, Replayer.Draft {
     this.tree = tree;
     this.forwarding = forwarding;
     grants = Grants.of(cluster.principal());
-    trial = new GuardTrial(tree, forwarding);
     referenceTrial = new ReferenceTrial(tree);
     rulesLoader = () -> new ViewRules(RuleRequests.loadOwnRules(cluster, id.getHomeKey()), tree);
     long base = tree.getSnapshot().getTimestamp();
@@ -77,6 +77,11 @@ final class ServerDraft implements OperationSink, Replayer.Draft {
 
   Transaction.Builder getTransaction() {
     return transaction;
+  }
+
+  /** Sets what the evaluator has found for the operations that the draft is about to get. */
+  void setFailures(Map<Integer, Replayer.Failure> failures) {
+    failuresByIndex = failures;
   }
 
   @Override
@@ -143,8 +148,20 @@ final class ServerDraft implements OperationSink, Replayer.Draft {
   public Replayer.@Nullable Failure findFailure(Operation operation) {
     checkFormat(operation);
     tree.prefetchDiscardedNodes(operation);
-    Replayer.Failure failure = trial.findFailure(operation);
-    return failure != null ? failure : referenceTrial.findFailure(operation);
+    Replayer.Failure failure = failuresByIndex.get(transaction.getOperationsCount());
+    return failure == null && endsNodes(operation)
+        ? referenceTrial.findFailure(operation)
+        : failure;
+  }
+
+  /** The first replay of an attempt precedes its evaluation, so its guards can be false. */
+  private boolean endsNodes(Operation operation) {
+    if (!Operations.isEnding(operation)) {
+      return false;
+    }
+    List<NodeId> nodes = OperationNodes.listRequiredNodes(operation);
+    return nodes.stream().allMatch(tree::isLive)
+        && !(operation.hasMerge() && tree.isWithin(nodes.getLast(), nodes.getFirst()));
   }
 
   @Override
@@ -154,7 +171,7 @@ final class ServerDraft implements OperationSink, Replayer.Draft {
 
   @Override
   public boolean endsReferencedNode(Operation operation) {
-    return referenceTrial.endsReferencedNode(operation);
+    return endsNodes(operation) && referenceTrial.endsReferencedNode(operation);
   }
 
   @Override

@@ -3,10 +3,10 @@ package io.nomadtree.server.office;
 import io.nomadtree.core.Claims;
 import io.nomadtree.core.Resolutions;
 import io.nomadtree.core.TransactionIds;
-import io.nomadtree.protocol.GuardFailure;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.TransactionRecord;
 import io.nomadtree.protocol.Verdict;
+import io.nomadtree.server.commit.Trials;
 import io.nomadtree.server.retry.UnchangedRetry;
 import java.util.HashSet;
 import java.util.List;
@@ -19,14 +19,6 @@ import java.util.TreeSet;
  */
 final class WaitingVerdicts {
   private static final int MAX_EVALUATION_COUNT = 20;
-
-  /** A retry's trial on the snapshot lists these failures, and consent passes them. */
-  private static final Set<GuardFailure> OBSERVATION_FAILURES =
-      Set.of(
-          GuardFailure.VALUE_CHANGED,
-          GuardFailure.POSITION_CHANGED,
-          GuardFailure.CHILDREN_CHANGED,
-          GuardFailure.UNSEEN_CHANGE);
 
   private WaitingVerdicts() {}
 
@@ -60,7 +52,7 @@ final class WaitingVerdicts {
           .getConflictingIndexesList()
           .forEach(index -> conflictingIndexes.add(indexes.get(index)));
       hasOmitted = omittedIndexes.addAll(conflictingIndexes);
-      if (OBSERVATION_FAILURES.contains(verdict.getGuardFailure())) {
+      if (Trials.OBSERVATION_FAILURES.contains(verdict.getGuardFailure())) {
         hasOmitted |= omittedIndexes.add(indexes.get(verdict.getOperationIndex()));
       }
     }
