@@ -20,6 +20,9 @@ import io.nomadtree.server.attachment.UploadName;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.net.URI;
 import java.net.URLEncoder;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
@@ -38,6 +41,8 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Attachments through the Java SDK, the JSON API and the commands, with grants and erasures. */
 class AttachmentTest extends OfficeTestBase {
@@ -60,6 +65,43 @@ class AttachmentTest extends OfficeTestBase {
     assertThat(rep.uploadAttachments(SYNC_TIMEOUT).pendingCount()).isZero();
 
     assertThat(manager.readAttachment(attachment)).isEqualTo(PHOTO);
+  }
+
+  /** The smaller attachment has only a last part. */
+  @ParameterizedTest
+  @ValueSource(ints = {4_000_000, 10_000_000})
+  void slowReadersOfOneSubjectStopNoOtherRequest(int byteCount) throws IOException {
+    byte[] content = createContent(byteCount);
+    Saved saved = transact("file", content);
+    finishUpload(saved, post(west, saved, 0, content));
+    String target = formatTarget(saved.attachment.toString());
+    URI url = URI.create(west.url());
+    byte[] request =
+        "GET %s HTTP/1.1\r\nHost: node\r\nAuthorization: Bearer %s\r\n\r\n"
+            .formatted(target, west.token())
+            .getBytes(StandardCharsets.US_ASCII);
+    List<Socket> readers = new ArrayList<>();
+    try {
+      String status;
+      do {
+        assertThat(readers).hasSizeLessThan(40);
+        Socket reader = new Socket();
+        readers.add(reader);
+        reader.setReceiveBufferSize(16 << 10);
+        reader.connect(new InetSocketAddress(url.getHost(), url.getPort()));
+        reader.getOutputStream().write(request);
+        status = new String(reader.getInputStream().readNBytes(12), StandardCharsets.US_ASCII);
+      } while (status.equals("HTTP/1.1 200"));
+
+      assertThat(status).isEqualTo("HTTP/1.1 429");
+      assertThat(admin.get("/v1/tree?node=~/west/acme").has("node")).isTrue();
+      assertThat(ApiCaller.exchange(admin.createRequest(target).build()).statusCode())
+          .isEqualTo(200);
+    } finally {
+      for (Socket reader : readers) {
+        reader.close();
+      }
+    }
   }
 
   @Test

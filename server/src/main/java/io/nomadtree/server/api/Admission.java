@@ -26,7 +26,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A download lasts as long as its reader takes, so downloads have their own permits and can hold
  * only half of the memory. Back-office replies can hold three eighths. Slow and stalled readers
- * therefore never keep an upload out, and the back office keeps no download out.
+ * therefore never keep an upload out, and the back office keeps no download out. The readers of
+ * attachments count as downloads, and can hold a quarter of the memory.
  */
 final class Admission {
   /** The Retry-After of an attachment's upload, while syncs wait and while other uploads run. */
@@ -65,6 +66,7 @@ final class Admission {
   private final AtomicLong totalReplyBytes = new AtomicLong();
   private final AtomicLong totalAttachmentBytes = new AtomicLong();
   private final ReplyBuffers replyBuffers;
+  private final AttachmentBuffers attachmentBuffers;
   private final Map<String, SubjectQuota> quotasBySubject = new HashMap<>();
 
   /**
@@ -90,7 +92,9 @@ final class Admission {
     workQueue = new PermitQueue(MAX_WORKING_COUNT, maxSyncCount, monotonicMillis);
     downloadQueue = new PermitQueue(maxSyncCount, maxSyncCount, monotonicMillis);
     retrySchedule = new RetrySchedule(monotonicMillis);
-    replyBuffers = new ReplyBuffers(limits.stallTimeoutMillis() / EVICTION_TIMEOUT_DIVISOR);
+    long minStalledMillis = limits.stallTimeoutMillis() / EVICTION_TIMEOUT_DIVISOR;
+    replyBuffers = new ReplyBuffers(minStalledMillis);
+    attachmentBuffers = new AttachmentBuffers(getCapacityBytes() / 4, minStalledMillis);
   }
 
   /** Sets the number of connections of which streams and queued syncs can take a share. */
@@ -199,6 +203,7 @@ final class Admission {
     private boolean isStream;
     private long queuedBytes;
     private ReplyBuffers.@Nullable Reader reader;
+    private AttachmentBuffers.@Nullable Buffer attachmentBuffer;
 
     private Ticket(SubjectQuota.@Nullable Request quota) {
       this.quota = quota;
@@ -247,6 +252,14 @@ final class Admission {
         throw new QueueFullException(
             "the node is receiving other attachments", ATTACHMENT_BACKLOG_DELAY_SECONDS);
       }
+    }
+
+    /**
+     * Makes the request's buffer count toward the attachments' memory and the share of {@code
+     * subject} in it. Call it after {@link #allowEviction}.
+     */
+    void beginAttachmentDownload(String subject) {
+      attachmentBuffer = attachmentBuffers.new Buffer(subject, quota == null, reader);
     }
 
     /** Adds the operations of an upload to the request's cost. */
@@ -331,11 +344,15 @@ final class Admission {
       if (addedBytes == 0) {
         return true;
       }
+      if (!tryResizeAttachmentBuffer(bufferBytes + addedBytes)) {
+        return false;
+      }
       // The slow readers of other subjects cannot stop a backup or an export.
       long maxBytes = getCapacityBytes() / 16 * (quota == null ? 7 : 6);
       long excessBytes = totalDownloadBytes.addAndGet(addedBytes) - maxBytes;
       if (addedBytes > 0 && excessBytes > 0 && !replyBuffers.tryEvictStalled(excessBytes)) {
         totalDownloadBytes.addAndGet(-addedBytes);
+        tryResizeAttachmentBuffer(bufferBytes);
         return false;
       }
       totalReservedBytes.addAndGet(addedBytes);
@@ -346,6 +363,10 @@ final class Admission {
         replyBuffers.setSize(reader, bufferBytes);
       }
       return true;
+    }
+
+    private boolean tryResizeAttachmentBuffer(long byteCount) {
+      return attachmentBuffer == null || attachmentBuffer.trySetSize(byteCount);
     }
 
     /** Frees the memory of a request that stays open. A quarter of the connections is for syncs. */
@@ -369,6 +390,7 @@ final class Admission {
       if (reader != null && bufferBytes > 0) {
         replyBuffers.setSize(reader, 0);
       }
+      tryResizeAttachmentBuffer(0);
       totalReservedBytes.addAndGet(-reservedBytes);
       totalDownloadBytes.addAndGet(-downloadBytes);
       totalReplyBytes.addAndGet(-replyBytes);

@@ -15,13 +15,17 @@ import java.util.function.Consumer;
 public record ByteEndpoint(String route, String mediaType, Handler handler) {
   /** Checks authorization. It runs on a virtual thread of its own, and may block. */
   public interface Handler {
+    /** Returns the last part of the reply, which is small unless it has opened {@code parts}. */
+    ByteString handle(Principal principal, Arguments query, ByteString body, PartStream parts);
+  }
+
+  /** The parts of a large reply. */
+  public interface PartStream {
     /**
-     * Returns the last part of the reply.
-     *
-     * @param partSender sends an earlier part, and blocks while the client does not read. A failure
-     *     after it closes the connection
+     * Reserves the heap of one part until the reply ends, or throws {@code OVERLOADED}. The result
+     * sends a part before the last, and blocks while the client does not read. A failure after that
+     * closes the connection.
      */
-    ByteString handle(
-        Principal principal, Arguments query, ByteString body, Consumer<ByteString> partSender);
+    Consumer<ByteString> open(int maxPartBytes);
   }
 }

@@ -23,6 +23,7 @@ import io.nomadtree.server.sync.NodeService;
 import io.nomadtree.server.sync.SyncInput;
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -43,6 +44,9 @@ final class Exchange {
   /** The routes with which an operator examines and repairs a cluster whose shards are down. */
   private static final Pattern DIAGNOSTIC_PATHS =
       Pattern.compile("/metrics|/v1/(status|salvage|cluster/(overview|found))");
+
+  private static final Set<String> ATTACHMENT_DOWNLOAD_PATHS =
+      Set.of("/v1/attachments/download", "/v1/attachments/content");
 
   private static final String BEARER_PREFIX = "Bearer ";
   private static final int MAX_UNCOUNTED_REPLY_BYTES = 32 << 10;
@@ -88,7 +92,7 @@ final class Exchange {
                         upload.decoder.decodeBody(body, endpoint.prototype(), reserver))
                 .thenCompose(
                     message -> {
-                      allowEviction(upload, Arrays.hashCode(upload.body));
+                      beginReply(upload, Arrays.hashCode(upload.body));
                       return endpoint.handler().apply(upload.principal, message);
                     })
                 .thenApply(
@@ -103,6 +107,13 @@ final class Exchange {
                         writer.writeLastPart(
                             reserveReply(
                                 upload, body, HeapRegions.estimateArrayBytes(body.size())))));
+  }
+
+  private void beginReply(Upload upload, long clientId) {
+    allowEviction(upload, clientId);
+    if (ATTACHMENT_DOWNLOAD_PATHS.contains(call.getPath())) {
+      upload.ticket.beginAttachmentDownload(upload.principal.subject());
+    }
   }
 
   private void allowEviction(Upload upload, long clientId) {
@@ -211,17 +222,19 @@ final class Exchange {
   private CompletableFuture<Void> writeByteReply(
       ByteEndpoint endpoint, Upload upload, Arguments query) {
     AtomicBoolean isStarted = new AtomicBoolean();
-    Consumer<ByteString> partSender =
-        part -> {
-          upload.ticket.reserveReplyMemory(2L * part.size());
-          isStarted.set(true);
-          writer.writePart(part).join();
+    beginReply(upload, call.getUri().hashCode());
+    ByteEndpoint.PartStream parts =
+        maxPartBytes -> {
+          Consumer<ByteString> sender =
+              part -> {
+                isStarted.set(true);
+                writer.writePart(part).join();
+              };
+          return reserveReply(upload, sender, HeapRegions.estimateArrayBytes(maxPartBytes));
         };
     ByteString body = UnsafeByteOperations.unsafeWrap(upload.body);
     return streamReply(
-        () ->
-            writer.writeLastPart(
-                endpoint.handler().handle(upload.principal, query, body, partSender)),
+        () -> writer.writeLastPart(endpoint.handler().handle(upload.principal, query, body, parts)),
         isStarted::get);
   }
 

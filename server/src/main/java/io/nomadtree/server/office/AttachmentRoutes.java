@@ -97,7 +97,7 @@ public final class AttachmentRoutes {
         new ByteEndpoint(
             "GET /v1/attachments/content",
             "application/octet-stream",
-            (principal, query, _, partSender) -> streamContent(principal, query, partSender)),
+            (principal, query, _, parts) -> streamContent(principal, query, parts)),
         new ByteEndpoint(
             "POST /v1/attachments/content",
             "application/json",
@@ -156,8 +156,10 @@ public final class AttachmentRoutes {
 
   /** It holds back the last part until the hash is right, so a complete reply is a correct one. */
   private ByteString streamContent(
-      Principal principal, Arguments query, Consumer<ByteString> partSender) {
+      Principal principal, Arguments query, ByteEndpoint.PartStream parts) {
     Attachment attachment = Attachment.parse(query.getText("attachment"));
+    Consumer<ByteString> partSender =
+        parts.open(Math.min(attachment.size(), AttachmentStore.MAX_PART_BYTES));
     AttachmentStore.Stored stored =
         runAdmitted(() -> findReadable(createAccess(principal), attachment));
     MessageDigest digest = Hashes.createSha256();
@@ -165,7 +167,7 @@ public final class AttachmentRoutes {
       permits.acquireUninterruptibly();
       ByteString part;
       try {
-        part = getServices().store.readContent(stored, offset, AttachmentStore.MAX_PART_BYTES);
+        part = getServices().store.readContent(stored, offset, computePartSize(stored, offset));
         part.asReadOnlyByteBufferList().forEach(digest::update);
       } finally {
         permits.release();
@@ -180,6 +182,15 @@ public final class AttachmentRoutes {
             stored.name().getManifestName(), "is damaged: its content has another SHA-256");
       }
     }
+  }
+
+  /** A part ends with a stored one, all of which it would otherwise keep in the heap. */
+  private static int computePartSize(AttachmentStore.Stored stored, int offset) {
+    return stored.manifest().getPartsList().stream()
+        .mapToInt(part -> part.getEnd() - offset)
+        .filter(size -> size > 0 && size <= AttachmentStore.MAX_PART_BYTES)
+        .max()
+        .orElse(AttachmentStore.MAX_PART_BYTES);
   }
 
   private ByteString uploadBody(Principal principal, Arguments query, ByteString body) {

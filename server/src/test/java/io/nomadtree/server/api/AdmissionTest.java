@@ -7,7 +7,9 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import io.nomadtree.server.api.Admission.Ticket;
 import io.nomadtree.server.auth.Principal;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -62,6 +64,68 @@ class AdmissionTest {
     Ticket sync = admission.admitRequest(REP);
     sync.reserveMemory(1 << 20);
     assertThatCode(sync::beginDownload).doesNotThrowAnyException();
+  }
+
+  @Test
+  void readersOfAttachmentsHaveAShareForEachSubject() {
+    Admission large = new Admission(ApiLimits.createDefault(), () -> nowMillis);
+
+    List<Ticket> first = fillAttachmentBuffers(large, "first");
+    assertThat(first).hasSize(16);
+    for (int index = 0; index < 4; index++) {
+      assertThat(fillAttachmentBuffers(large, "rep-" + index)).hasSize(4);
+    }
+    assertThat(fillAttachmentBuffers(large, "last")).isEmpty();
+
+    large.admitRequest(ADMINISTRATOR).reserveReplyMemory(Long.MAX_VALUE);
+    assertThat(large.admitRequest(REP).tryReserveBuffer(32 << 20, 0)).isTrue();
+    first.forEach(Ticket::release);
+    assertThat(fillAttachmentBuffers(large, "last")).hasSize(4);
+  }
+
+  @Test
+  void evictsAStalledReaderOfAnAttachmentForAnotherSubject() {
+    Ticket stalled = admission.admitRequest(REP);
+    AtomicBoolean isAborted = new AtomicBoolean();
+    stalled.allowEviction(
+        new ReplyBuffers.Reader() {
+          @Override
+          public long getStalledMillis() {
+            return nowMillis;
+          }
+
+          @Override
+          public void abortConnection() {
+            isAborted.set(true);
+          }
+        },
+        REP.subject(),
+        1);
+    stalled.beginAttachmentDownload(REP.subject());
+    assertThat(stalled.tryReserveBuffer(4 << 20, 0)).isTrue();
+    Ticket other = admission.admitRequest(OTHER);
+    other.beginAttachmentDownload(OTHER.subject());
+    assertThat(other.tryReserveBuffer(1 << 20, 0)).isFalse();
+
+    nowMillis += 5000;
+
+    assertThat(other.tryReserveBuffer(1 << 20, 0)).isTrue();
+    assertThat(isAborted).isTrue();
+  }
+
+  /** Returns the tickets that got a buffer of 4 MiB. */
+  private static List<Ticket> fillAttachmentBuffers(Admission admission, String subject) {
+    List<Ticket> tickets = new ArrayList<>();
+    while (true) {
+      Ticket ticket =
+          admission.admitRequest(new Principal(subject, false, List.of(), List.of(), List.of()));
+      ticket.beginAttachmentDownload(subject);
+      if (!ticket.tryReserveBuffer(4 << 20, 0)) {
+        ticket.release();
+        return tickets;
+      }
+      tickets.add(ticket);
+    }
   }
 
   @Test
