@@ -2,8 +2,10 @@ package io.nomadtree.server.office;
 
 import com.google.protobuf.ByteString;
 import io.nomadtree.core.NodeId;
+import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.core.Values;
 import io.nomadtree.protocol.Coverage;
+import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.Node;
 import io.nomadtree.protocol.ReadRequest;
 import io.nomadtree.protocol.ReadResponse;
@@ -40,6 +42,15 @@ final class SnapshotTree {
   private static final int MAX_SUBTREE_NODE_COUNT = 100_000;
   private static final int MAX_SUBTREE_BYTES = 16 << 20;
 
+  /** Of the positions that {@link #listChildren} reads. They take about four times that in heap. */
+  private static final int MAX_LISTED_BYTES = 32 << 20;
+
+  /** Of the positions that {@link #prefetchSubtree} reads. Past it, it reads only leaves whole. */
+  private static final int MAX_PREFETCHED_BYTES = 16 << 20;
+
+  /** Besides its name. */
+  private static final int POSITION_BYTES = 50;
+
   /** The position of a child. The name of an unnamed one is empty. */
   record Slot(NodeId parent, String name) {}
 
@@ -73,6 +84,8 @@ final class SnapshotTree {
   private Set<String> listedNames = Set.of();
 
   private long byteCount;
+  private long listedBytes;
+  private long prefetchedBytes;
 
   SnapshotTree(ClusterAccess cluster, long timestamp) {
     this(cluster, timestamp, MAX_SUBTREE_NODE_COUNT);
@@ -211,6 +224,7 @@ final class SnapshotTree {
     return loadNode(node) ? fields.getValue(node, field) : Values.ABSENT;
   }
 
+  /** Throws {@code LIMIT_EXCEEDED} once the listings of this snapshot are too large in all. */
   List<NodeId> listChildren(NodeId node) {
     if (!children.containsKey(node) && !truncatedListings.containsKey(node)) {
       readSubtree(node, /* isRecursive= */ false);
@@ -316,6 +330,9 @@ final class SnapshotTree {
             .setNode(top.toBytes())
             .setTimestamp(timestamp)
             .setDepth(isRecursive ? -1 : 1);
+    if (isRecursive && prefetchedBytes >= MAX_PREFETCHED_BYTES) {
+      read.setMaxNodeCount(2);
+    }
     Map<NodeId, List<NodeId>> listings = new HashMap<>(Map.of(top, new ArrayList<>()));
     long maxByteCount = byteCount + MAX_SUBTREE_BYTES;
     boolean isCut;
@@ -332,6 +349,7 @@ final class SnapshotTree {
           continue;
         }
         previousId = id;
+        countPosition(top, node, isRecursive);
         if (isRecursive) {
           addNode(id, node, !node.getHasMoreFields());
         } else {
@@ -349,7 +367,11 @@ final class SnapshotTree {
       read.setPageToken(page.getNextPageToken());
       boolean isAtNodeLimit =
           listings.size() >= minSubtreeNodeCount && nodes.size() >= MAX_SUBTREE_NODE_COUNT;
-      isCut = isRecursive && (isAtNodeLimit || byteCount >= maxByteCount);
+      isCut =
+          isRecursive
+              && (isAtNodeLimit
+                  || byteCount >= maxByteCount
+                  || prefetchedBytes >= MAX_PREFETCHED_BYTES);
     } while (!read.getPageToken().isEmpty() && !isCut);
     if (!read.getPageToken().isEmpty()) {
       // In pre-order, only the last node and its ancestors can lack children.
@@ -363,6 +385,21 @@ final class SnapshotTree {
     children.putAll(listings);
     if (isRecursive) {
       prefetchedNodes.addAll(listings.keySet());
+    }
+  }
+
+  private void countPosition(NodeId top, Node node, boolean isPrefetched) {
+    int positionBytes = POSITION_BYTES + node.getNameBytes().size();
+    if (isPrefetched) {
+      prefetchedBytes += positionBytes;
+      return;
+    }
+    listedBytes += positionBytes;
+    if (listedBytes > MAX_LISTED_BYTES) {
+      throw new NomadtreeException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "the request lists over %d bytes of children, at node %s"
+              .formatted(MAX_LISTED_BYTES, top));
     }
   }
 
