@@ -404,7 +404,9 @@ final class Attempt {
     int byteCount = answer.response.getFacts().getSerializedSize();
     facts.byteCount += byteCount;
     optionalFactBytes += needs.hasOptionalFacts ? byteCount : 0;
+    facts.listByteCount += ShardRound.countListBytes(answer.response.getFacts());
     CommitLimit.FACTS.checkSize(facts.byteCount);
+    CommitLimit.LISTS.checkSize(facts.listByteCount);
     CommitLimit.FACTS.checkSize(optionalFactBytes, MAX_OPTIONAL_FACT_BYTES);
   }
 

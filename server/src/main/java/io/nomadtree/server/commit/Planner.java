@@ -9,6 +9,7 @@ import io.nomadtree.protocol.Operation;
 import io.nomadtree.server.proto.LockMode;
 import io.nomadtree.server.rpc.ShardMap;
 import io.nomadtree.server.rules.SourceLoader;
+import io.nomadtree.server.shard.ListSelection;
 import io.nomadtree.server.shard.Lock;
 import io.nomadtree.server.shard.LockKey;
 import io.nomadtree.server.tree.Cell;
@@ -177,14 +178,14 @@ final class Planner {
   private void planSubtree(ByteString nodeBytes, long base) {
     NodeId node = planNode(nodeBytes, Lock.EXCLUSIVE);
     if (!isNew(node)) {
-      needs.subtrees.add(new ReadRequests.Since(node, base));
+      needs.subtrees.put(new ReadRequests.Since(node, base), ListSelection.NEWEST_REFERENCES);
     }
   }
 
   private void planChildren(ByteString nodeBytes, long since) {
     NodeId node = planNode(nodeBytes, Lock.EXCLUSIVE);
     if (!isNew(node)) {
-      needs.children.add(new ReadRequests.Since(node, since));
+      needs.children.put(new ReadRequests.Since(node, since), ListSelection.LIVE_CHILDREN);
     }
   }
 

@@ -7,6 +7,7 @@ import io.nomadtree.server.proto.SinceQuery;
 import io.nomadtree.server.rpc.KeyRange;
 import io.nomadtree.server.rpc.ShardMap;
 import io.nomadtree.server.shard.FieldQuery;
+import io.nomadtree.server.shard.ListSelection;
 import io.nomadtree.server.shard.Lock;
 import io.nomadtree.server.shard.LockKey;
 import io.nomadtree.server.tree.Cell;
@@ -33,9 +34,9 @@ final class ReadRequests {
 
   record Since(NodeId node, long timestamp) {}
 
-  final Set<Since> subtrees = new LinkedHashSet<>();
-  final Set<Since> children = new LinkedHashSet<>();
-  final Set<Since> details = new LinkedHashSet<>();
+  final Map<Since, ListSelection> subtrees = new LinkedHashMap<>();
+  final Map<Since, ListSelection> children = new LinkedHashMap<>();
+  final Map<Since, ListSelection> details = new LinkedHashMap<>();
   final Set<TransactionId> transactions = new LinkedHashSet<>();
 
   /** Nodes whose headers are needed up to a timestamp, without a lock. */
@@ -109,10 +110,10 @@ final class ReadRequests {
     }
     earlier.slots.keySet().forEach(slot -> addQuery(new Query.Slot(slot)));
     if (earlier.byteCount <= MAX_REPEATED_SUBTREE_BYTES) {
-      subtrees.addAll(earlier.subtrees.keySet());
+      earlier.subtrees.forEach((key, answer) -> subtrees.put(key, answer.selection()));
     }
-    children.addAll(earlier.children.keySet());
-    details.addAll(earlier.details.keySet());
+    earlier.children.forEach((key, answer) -> children.put(key, answer.selection()));
+    earlier.details.forEach((key, answer) -> details.put(key, answer.selection()));
   }
 
   private void setNeeded(LockState state, Lock lock) {
@@ -278,15 +279,22 @@ final class ReadRequests {
     for (Query item : items) {
       rounds.get(item.getNode()).addItem(item);
     }
-    subtrees.forEach(since -> rounds.get(since.node).query.addSubtrees(toQuery(since)));
-    children.forEach(since -> rounds.get(since.node).query.addChildren(toQuery(since)));
-    details.forEach(since -> rounds.get(since.node).query.addDetails(toQuery(since)));
+    subtrees.forEach(
+        (key, selection) -> rounds.get(key.node).query.addSubtrees(toQuery(key, selection)));
+    children.forEach(
+        (key, selection) -> rounds.get(key.node).query.addChildren(toQuery(key, selection)));
+    details.forEach(
+        (key, selection) -> rounds.get(key.node).query.addDetails(toQuery(key, selection)));
     transactions.forEach(id -> rounds.get(id.getHomeKey()).query.addTransactions(id));
     return rounds.byShardId;
   }
 
-  private static SinceQuery toQuery(Since since) {
-    return SinceQuery.newBuilder().setNode(since.node.toBytes()).setSince(since.timestamp).build();
+  private static SinceQuery toQuery(Since since, ListSelection selection) {
+    return SinceQuery.newBuilder()
+        .setNode(since.node.toBytes())
+        .setSince(since.timestamp)
+        .setSelection(selection.encode())
+        .build();
   }
 
   /** Finds the part of the shard that owns a key. Consecutive items are usually on one shard. */

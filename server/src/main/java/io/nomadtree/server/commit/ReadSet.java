@@ -9,6 +9,7 @@ import io.nomadtree.server.proto.LockTarget;
 import io.nomadtree.server.proto.SubtreeFact;
 import io.nomadtree.server.proto.TransactionFact;
 import io.nomadtree.server.shard.FieldFact;
+import io.nomadtree.server.shard.ListSelection;
 import io.nomadtree.server.shard.Lock;
 import io.nomadtree.server.shard.LockKey;
 import io.nomadtree.server.tree.Cell;
@@ -39,6 +40,9 @@ final class ReadSet {
     }
   }
 
+  /** An answer whose lists have at least {@code selection}. */
+  record Selected<T>(T fact, ListSelection selection) {}
+
   final EntryTable<NodeState> nodes;
   final EntryTable<FieldState> fields;
   final Map<Query.PastField, FieldFact> pastFields = new LinkedHashMap<>();
@@ -47,9 +51,9 @@ final class ReadSet {
   /** By {@link NameHolders#createKey}. */
   final Map<Cell, NameHolders> slots = new LinkedHashMap<>();
 
-  final Map<ReadRequests.Since, SubtreeFact> subtrees = new LinkedHashMap<>();
-  final Map<ReadRequests.Since, ChildrenFact> children = new LinkedHashMap<>();
-  final Map<ReadRequests.Since, DetailFact> details = new LinkedHashMap<>();
+  final Map<ReadRequests.Since, Selected<SubtreeFact>> subtrees = new LinkedHashMap<>();
+  final Map<ReadRequests.Since, Selected<ChildrenFact>> children = new LinkedHashMap<>();
+  final Map<ReadRequests.Since, Selected<DetailFact>> details = new LinkedHashMap<>();
   final Map<TransactionId, TransactionFact> transactions = new LinkedHashMap<>();
   final Map<NodeId, AncestorCache.Entry> ancestors = new HashMap<>();
 
@@ -67,6 +71,9 @@ final class ReadSet {
 
   /** Of the answers to all rounds. */
   long byteCount;
+
+  /** Of the children and references among them. */
+  long listByteCount;
 
   long horizon;
 

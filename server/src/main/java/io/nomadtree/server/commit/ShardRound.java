@@ -2,13 +2,18 @@ package io.nomadtree.server.commit;
 
 import com.google.protobuf.ByteString;
 import io.nomadtree.core.NodeId;
+import io.nomadtree.server.proto.ChildrenFact;
+import io.nomadtree.server.proto.DetailFact;
 import io.nomadtree.server.proto.FactQuery;
 import io.nomadtree.server.proto.FactSet;
 import io.nomadtree.server.proto.PositionLease;
 import io.nomadtree.server.proto.PrepareResponse;
+import io.nomadtree.server.proto.ReferenceWrite;
 import io.nomadtree.server.proto.SinceQuery;
+import io.nomadtree.server.proto.SubtreeFact;
 import io.nomadtree.server.shard.FieldFact;
 import io.nomadtree.server.shard.FieldQuery;
+import io.nomadtree.server.shard.ListSelection;
 import io.nomadtree.server.shard.Lock;
 import io.nomadtree.server.shard.LockKey;
 import io.nomadtree.server.shard.PackedHistories;
@@ -22,6 +27,7 @@ import io.nomadtree.server.tree.NodeHistory;
 import io.nomadtree.server.validation.TreeFacts;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 
 /** One shard's part of a round: it encodes the locks and queries, and decodes the answers. */
 final class ShardRound {
@@ -127,13 +133,20 @@ final class ShardRound {
       readOtherFields(new PackedReader(answers.getFields()));
     }
     for (int i = 0; i < answers.getSubtreesCount(); i++) {
-      facts.subtrees.put(toKey(query.getSubtrees(i)), answers.getSubtrees(i));
+      SubtreeFact subtree = answers.getSubtrees(i);
+      addSelected(
+          facts.subtrees, query.getSubtrees(i), subtree, subtree.hasNewestOmittedReference());
     }
     for (int i = 0; i < answers.getChildrenCount(); i++) {
-      facts.children.put(toKey(query.getChildren(i)), answers.getChildren(i));
+      addSelected(
+          facts.children,
+          query.getChildren(i),
+          answers.getChildren(i),
+          /* omitsReferences= */ true);
     }
     for (int i = 0; i < answers.getDetailsCount(); i++) {
-      facts.details.put(toKey(query.getDetails(i)), answers.getDetails(i));
+      DetailFact details = answers.getDetails(i);
+      addSelected(facts.details, query.getDetails(i), details, details.hasNewestOmittedReference());
     }
     for (int i = 0; i < answers.getTransactionsCount(); i++) {
       facts.transactions.put(query.getTransactions(i), answers.getTransactions(i));
@@ -180,7 +193,34 @@ final class ShardRound {
     }
   }
 
-  private static ReadRequests.Since toKey(SinceQuery query) {
-    return new ReadRequests.Since(NodeId.of(query.getNode()), query.getSince());
+  /** Returns the size of the children and references in {@code answers}. */
+  static long countListBytes(FactSet answers) {
+    long byteCount = 0;
+    for (ChildrenFact children : answers.getChildrenList()) {
+      byteCount += children.getSerializedSize();
+    }
+    for (SubtreeFact subtree : answers.getSubtreesList()) {
+      byteCount += countReferenceBytes(subtree.getReferencesList());
+    }
+    for (DetailFact details : answers.getDetailsList()) {
+      byteCount += countReferenceBytes(details.getReferencesList());
+    }
+    return byteCount;
+  }
+
+  private static long countReferenceBytes(List<ReferenceWrite> references) {
+    return references.stream().mapToLong(ReferenceWrite::getSerializedSize).sum();
+  }
+
+  private static <T> void addSelected(
+      Map<ReadRequests.Since, ReadSet.Selected<T>> known,
+      SinceQuery query,
+      T fact,
+      boolean omitsReferences) {
+    ListSelection selection = ListSelection.decode(query);
+    boolean isComplete = selection.referenceCount() > 0 && !omitsReferences;
+    known.put(
+        new ReadRequests.Since(NodeId.of(query.getNode()), query.getSince()),
+        new ReadSet.Selected<>(fact, isComplete ? ListSelection.ALL : selection));
   }
 }

@@ -4,6 +4,8 @@ import io.nomadtree.core.NodeId;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.server.proto.ChangedNode;
 import io.nomadtree.server.proto.SubtreeFact;
+import io.nomadtree.server.shard.ListSelection;
+import io.nomadtree.server.tree.Writer;
 import io.nomadtree.server.validation.Failure;
 import io.nomadtree.server.validation.MissingFact;
 import io.nomadtree.server.validation.TreeFacts;
@@ -16,6 +18,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Combines the changed nodes that participants report with those of the overlay. It descends only
@@ -25,13 +28,16 @@ final class SubtreeCollector {
   private final WorkingTree tree;
   private final OverlayIndex overlay;
   private final long since;
+  private final ListSelection selection;
   private final Map<NodeId, List<String>> storedFieldsByNode = new HashMap<>();
   private final Map<NodeId, Set<String>> fieldsByMember = new LinkedHashMap<>();
   private final List<NodeId> partitionTops = new ArrayList<>();
   private final Set<TreeFacts.Reference> references = new LinkedHashSet<>();
+  private @Nullable Writer newestOmitted;
   private boolean hasChanges;
 
-  SubtreeCollector(WorkingTree tree, OverlayIndex overlay, long since) {
+  SubtreeCollector(WorkingTree tree, OverlayIndex overlay, long since, ListSelection selection) {
+    this.selection = selection;
     this.tree = tree;
     this.overlay = overlay;
     this.since = since;
@@ -48,11 +54,14 @@ final class SubtreeCollector {
     }
     references.removeIf(reference -> !fieldsByMember.containsKey(reference.target()));
     return new TreeFacts.Subtree(
-        fieldsByMember, partitionTops, List.copyOf(references), hasChanges);
+        fieldsByMember,
+        partitionTops,
+        new TreeFacts.References(List.copyOf(references), newestOmitted),
+        hasChanges);
   }
 
   private void addStoredSubtree(NodeId top) {
-    SubtreeFact stored = tree.getStoredSubtree(top, since);
+    SubtreeFact stored = tree.getStoredSubtree(top, since, selection);
     if (stored.getIsTruncated()) {
       throw Failure.createInvalid(
           ErrorCode.LIMIT_EXCEEDED,
@@ -76,6 +85,11 @@ final class SubtreeCollector {
       overlay.addNode(node);
     }
     references.addAll(WorkingTree.toReferences(stored.getReferencesList()));
+    if (stored.hasNewestOmittedReference()) {
+      newestOmitted =
+          TreeFacts.References.getLater(
+              newestOmitted, Writer.of(stored.getNewestOmittedReference()));
+    }
   }
 
   /**

@@ -13,6 +13,7 @@ import io.nomadtree.server.proto.ReferenceWrite;
 import io.nomadtree.server.proto.SubtreeFact;
 import io.nomadtree.server.proto.TransactionFact;
 import io.nomadtree.server.shard.CommitLimit;
+import io.nomadtree.server.shard.ListSelection;
 import io.nomadtree.server.shard.Lock;
 import io.nomadtree.server.shard.LockKey;
 import io.nomadtree.server.shard.WriterSummaryQuery;
@@ -356,27 +357,45 @@ final class WorkingTree implements TreeFacts {
   }
 
   @Override
-  public Subtree getSubtree(NodeId root, long since) {
-    return new SubtreeCollector(this, overlay, since).collect(root);
+  public Subtree getSubtree(NodeId root, long since, ListSelection selection) {
+    return new SubtreeCollector(this, overlay, since, selection).collect(root);
   }
 
   /** Returns what the store holds of the subtree of {@code top}, within its partition. */
-  SubtreeFact getStoredSubtree(NodeId top, long since) {
+  SubtreeFact getStoredSubtree(NodeId top, long since, ListSelection selection) {
     return requireStored(
-        top, since, facts.subtrees, needs.subtrees, SubtreeFact.getDefaultInstance());
+        top, since, selection, facts.subtrees, needs.subtrees, SubtreeFact.getDefaultInstance());
   }
 
   @Override
   public Children getChildren(NodeId parent, long since) {
+    return listChildren(parent, since, ListSelection.LIVE_CHILDREN);
+  }
+
+  @Override
+  public Collection<NodeId> listChangedChildren(NodeId parent, long since) {
+    Children children = listChildren(parent, since, ListSelection.NONE);
+    return (hasStoredChildren(parent) ? children : getChildren(parent, since)).changed();
+  }
+
+  /** If the overlay has ended or reopened the parent, it has ended the stored children too. */
+  private boolean hasStoredChildren(NodeId parent) {
+    return !isInOverlay(getHeader(parent).creator()) && findEnd(parent, NodeHistory.LATEST) == null;
+  }
+
+  private Children listChildren(NodeId parent, long since, ListSelection selection) {
     ChildrenFact stored =
         requireStored(
-            parent, since, facts.children, needs.children, ChildrenFact.getDefaultInstance());
+            parent,
+            since,
+            selection,
+            facts.children,
+            needs.children,
+            ChildrenFact.getDefaultInstance());
     Set<NodeId> live = new LinkedHashSet<>();
     Set<NodeId> changed = new LinkedHashSet<>();
     stored.getChangedChildrenList().forEach(child -> changed.add(NodeId.of(child)));
-    // If the overlay has ended or reopened the parent, it has ended the stored children too.
-    boolean hasStoredChildren =
-        !isInOverlay(getHeader(parent).creator()) && findEnd(parent, NodeHistory.LATEST) == null;
+    boolean hasStoredChildren = hasStoredChildren(parent);
     stored
         .getChildrenList()
         .forEach(child -> (hasStoredChildren ? live : changed).add(NodeId.of(child)));
@@ -411,7 +430,9 @@ final class WorkingTree implements TreeFacts {
 
   @Override
   public Set<String> listFieldNames(NodeId node) {
-    Set<String> names = new LinkedHashSet<>(getDetails(node, NodeHistory.LATEST).getFieldsList());
+    Set<String> names =
+        new LinkedHashSet<>(
+            getDetails(node, NodeHistory.LATEST, ListSelection.NONE).getFieldsList());
     names.addAll(listOverlayFieldNames(node));
     return names;
   }
@@ -428,10 +449,15 @@ final class WorkingTree implements TreeFacts {
   }
 
   @Override
-  public List<Reference> listReferences(NodeId target, long since) {
+  public References listReferences(NodeId target, long since, ListSelection selection) {
+    DetailFact details = getDetails(target, since, selection);
     List<Reference> references = new ArrayList<>(overlay.listReferences(target));
-    references.addAll(toReferences(getDetails(target, since).getReferencesList()));
-    return references;
+    references.addAll(toReferences(details.getReferencesList()));
+    return new References(
+        references,
+        details.hasNewestOmittedReference()
+            ? Writer.of(details.getNewestOmittedReference())
+            : null);
   }
 
   static List<Reference> toReferences(List<ReferenceWrite> writes) {
@@ -450,21 +476,33 @@ final class WorkingTree implements TreeFacts {
     return references;
   }
 
-  private DetailFact getDetails(NodeId node, long since) {
+  private DetailFact getDetails(NodeId node, long since, ListSelection selection) {
     return requireStored(
-        node, since, facts.details, needs.details, DetailFact.getDefaultInstance());
+        node, since, selection, facts.details, needs.details, DetailFact.getDefaultInstance());
   }
 
   /** Returns a fact that only an exclusive lock on the node's partition keeps true. */
   private <V> V requireStored(
       NodeId node,
       long since,
-      Map<ReadRequests.Since, V> known,
-      Set<ReadRequests.Since> missing,
+      ListSelection selection,
+      Map<ReadRequests.Since, ReadSet.Selected<V>> known,
+      Map<ReadRequests.Since, ListSelection> missing,
       V ofNewNode) {
     lockStructure(node);
+    if (isNew(node)) {
+      return ofNewNode;
+    }
     ReadRequests.Since key = new ReadRequests.Since(node, since);
-    return isNew(node) ? ofNewNode : require(known, key, () -> missing.add(key));
+    ReadSet.Selected<V> answer = known.get(key);
+    if (answer != null && answer.selection().covers(selection)) {
+      return answer.fact();
+    }
+    missing.merge(
+        key,
+        answer == null ? selection : selection.widen(answer.selection()),
+        ListSelection::widen);
+    throw new MissingFact();
   }
 
   TransactionFact getTransaction(TransactionId id) {

@@ -17,6 +17,7 @@ import io.nomadtree.server.tree.Cell;
 import io.nomadtree.server.tree.Edge;
 import io.nomadtree.server.tree.Header;
 import io.nomadtree.server.tree.NodeHistory;
+import io.nomadtree.server.tree.NodeReader;
 import io.nomadtree.server.tree.TreeReader;
 import io.nomadtree.server.tree.Writer;
 import java.util.ArrayList;
@@ -28,6 +29,8 @@ import java.util.concurrent.CompletableFuture;
 
 /** Reads what an erasure needs to know of one shard's nodes, whether or not they have ended. */
 record NodeInspector(Leadership leadership, ReadGate gate) {
+  private static final int MAX_PART_BYTES = 4 << 20;
+
   /** Call it on the shard's scheduler. */
   CompletableFuture<List<InspectedNode>> inspectNodes(NodeInspection request) {
     List<NodeId> nodes = request.getNodesList().stream().map(NodeId::of).toList();
@@ -80,12 +83,13 @@ record NodeInspector(Leadership leadership, ReadGate gate) {
       }
     }
     if (request.getListsFields() && result.getIsLive()) {
-      reader
-          .getNodes()
-          .readPart(node, header, timestamp, "", Integer.MAX_VALUE)
-          .node()
-          .getFieldsList()
-          .forEach(field -> addField(field, result));
+      String afterField = "";
+      do {
+        NodeReader.Part part =
+            reader.getNodes().readPart(node, header, timestamp, afterField, MAX_PART_BYTES);
+        part.node().getFieldsList().forEach(field -> addField(field, result));
+        afterField = part.lastField();
+      } while (!afterField.isEmpty());
     }
     for (Header version : request.getListsNames() ? history.headers() : List.<Header>of()) {
       if (!version.name().isEmpty() && !Redaction.isErasedName(node, version.name())) {
@@ -113,7 +117,9 @@ record NodeInspector(Leadership leadership, ReadGate gate) {
       }
       children.forEach(child -> result.addChildren(child.toBytes()));
     }
-    for (ReferenceWrite reference : reader.readReferences(node, 0)) {
+    for (Iterator<ReferenceWrite> references = reader.iterateReferences(node, 0);
+        references.hasNext(); ) {
+      ReferenceWrite reference = references.next();
       Writer writer = Writer.of(reference.getWriter());
       // A merge marks its survivor with a reference from itself.
       if (writer.kind() == OperationKind.MERGE

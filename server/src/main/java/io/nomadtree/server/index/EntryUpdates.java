@@ -3,6 +3,7 @@ package io.nomadtree.server.index;
 import com.google.protobuf.ByteString;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Values;
+import io.nomadtree.core.codec.WireReader;
 import io.nomadtree.protocol.Value;
 import io.nomadtree.server.indexstore.IndexKeys;
 import io.nomadtree.server.indexstore.IndexKeys.PendingWrite;
@@ -15,6 +16,7 @@ import io.nomadtree.server.storage.KeyBuilder;
 import io.nomadtree.server.storage.KeySpace;
 import io.nomadtree.server.storage.RangeCursor;
 import io.nomadtree.server.tree.Cell;
+import io.nomadtree.server.tree.FieldVersion;
 import io.nomadtree.server.tree.NodeHistory;
 import io.nomadtree.server.tree.TreeReader;
 import java.util.Arrays;
@@ -210,11 +212,18 @@ final class EntryUpdates implements AutoCloseable {
   }
 
   private boolean isWrittenAfter(Cell cell, byte[] entryKey, long timestamp) {
-    return reader.readFieldVersions(cell, NodeHistory.LATEST, Integer.MAX_VALUE).stream()
-        .anyMatch(
-            version ->
-                version.getWriter().getTimestamp() > timestamp
-                    && hasEntryKey(version.getValue(), entryKey));
+    boolean[] isWritten = {false};
+    reader.forEachVersion(
+        cell,
+        NodeHistory.LATEST,
+        Integer.MAX_VALUE,
+        timestamp,
+        stored -> {
+          FieldVersion version = FieldVersion.read(WireReader.of(stored));
+          isWritten[0] |=
+              version.writer().timestamp() > timestamp && hasEntryKey(version.value(), entryKey);
+        });
+    return isWritten[0];
   }
 
   /** Examines some entries after {@code position}. Returns the next position, or an empty one. */

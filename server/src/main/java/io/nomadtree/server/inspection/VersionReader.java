@@ -24,8 +24,11 @@ import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.PriorityQueue;
+import java.util.TreeSet;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -88,15 +91,20 @@ record VersionReader(ShardState state, TreeReader reader, MemoryAccount memory) 
 
   private NodeChanges readReferenceSources(ComparisonQuery query) {
     Comparator<ByteString> order = ByteString.unsignedLexicographicalComparator();
-    List<ByteString> sources =
-        query.getNodesList().stream()
-            .flatMap(target -> reader.readReferences(NodeId.of(target), 0).stream())
-            .flatMap(write -> write.getSourcesList().stream())
-            .filter(source -> order.compare(source, query.getAfterReferenceSource()) > 0)
-            .sorted(order)
-            .distinct()
-            .limit(MAX_REFERENCE_SOURCE_COUNT)
-            .toList();
+    NavigableSet<ByteString> sources = new TreeSet<>(order);
+    Consumer<ByteString> collector =
+        source -> {
+          if (order.compare(source, query.getAfterReferenceSource()) > 0
+              && sources.add(source)
+              && sources.size() > MAX_REFERENCE_SOURCE_COUNT) {
+            sources.removeLast();
+          }
+        };
+    for (ByteString target : query.getNodesList()) {
+      reader
+          .iterateReferences(NodeId.of(target), 0)
+          .forEachRemaining(write -> write.getSourcesList().forEach(collector));
+    }
     return NodeChanges.newBuilder()
         .addChanges(
             NodeChange.newBuilder()

@@ -11,6 +11,9 @@ public enum CommitLimit {
   /** Of all rounds and shards. One answer has to fit in a message. */
   FACTS("bytes of stored facts", 120 << 20),
 
+  /** Of all rounds and shards. Their entries are objects, of about five times this size. */
+  LISTS("bytes of listed children, references and field names", 48 << 20),
+
   /** Of one answer. */
   TEXTS("bytes of stored texts to copy, hash or order", 48 << 20),
 

@@ -26,6 +26,7 @@ import io.nomadtree.server.tree.TreeReader;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -34,7 +35,10 @@ import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Answers a {@link FactQuery} from the latest state. The attempt's locks keep the answers true. */
+/**
+ * Answers a {@link FactQuery} from the latest state. The attempt's locks keep the answers true. It
+ * counts each entry of a list toward the {@link CommitLimit}s before it reads the next.
+ */
 final class FactReader {
   private static final int RECENT_NODE_COUNT = 64;
 
@@ -69,8 +73,11 @@ final class FactReader {
   /** The size of the long values that are answered in full. */
   private long textBytes;
 
-  /** The size of the answers in {@link #facts}. */
-  private long messageBytes;
+  /** The size of the children and references in {@link #facts}. */
+  private long listBytes;
+
+  /** The size of the references among them, which do not truncate a subtree. */
+  private long referenceBytes;
 
   private FactReader(
       TreeReader reader, ChangeFilter changes, FactQuery query, @Nullable KeyRange parentRange) {
@@ -113,7 +120,7 @@ final class FactReader {
   private long estimateAnswerBytes() {
     return answers.getSize()
         + fields.getSize()
-        + messageBytes
+        + listBytes
         + (long) histories.size() * PackedHistories.ESTIMATED_BYTES;
   }
 
@@ -122,9 +129,15 @@ final class FactReader {
     CommitLimit.FACTS.checkSize(estimateAnswerBytes(), maxAnswerBytes);
   }
 
-  private void countMessageBytes(int byteCount) {
-    messageBytes += byteCount;
+  private void countListBytes(int byteCount) {
+    listBytes += byteCount;
+    CommitLimit.LISTS.checkSize(listBytes);
     checkSize();
+  }
+
+  private void countReferenceBytes(int byteCount) {
+    referenceBytes += byteCount;
+    countListBytes(byteCount);
   }
 
   private void readItem(PackedReader input) {
@@ -246,17 +259,19 @@ final class FactReader {
     NodeId root = NodeId.of(query.getNode());
     SubtreeFact.Builder subtree = SubtreeFact.newBuilder().setHasAllChildren(true);
     Deque<Visit> stack = new ArrayDeque<>();
-    if (reader.getLiveHeader(root, NodeHistory.LATEST) == null) {
+    var references = new ReferenceSelector(reader, query, this::countReferenceBytes);
+    boolean isLive = reader.getLiveHeader(root, NodeHistory.LATEST) != null;
+    if (!isLive) {
       // The chunk can reopen it before it deletes it.
-      subtree.addAllReferences(reader.readReferences(root, query.getSince()));
+      references.addTarget(root);
     } else if (changes.getWriteBound(root.placementKey()) > query.getSince()
         || changes.mayHaveLinks(root.placementKey())) {
-      stack.push(visitSubtreeNode(root, query.getSince(), subtree));
+      stack.push(visitSubtreeNode(root, query.getSince(), subtree, references));
     }
     while (!stack.isEmpty()) {
-      if (estimateAnswerBytes() - answers.getSize() > MAX_SUBTREE_BYTES) {
-        subtree.clear().setIsTruncated(true);
-        break;
+      if (estimateAnswerBytes() - answers.getSize() - referenceBytes > MAX_SUBTREE_BYTES) {
+        facts.addSubtrees(SubtreeFact.newBuilder().setIsTruncated(true));
+        return;
       }
       if (!stack.element().children.hasNext()) {
         stack.pop();
@@ -267,27 +282,45 @@ final class FactReader {
       if (!edge.isPresent()) {
         subtree.setHasAllChildren(false);
       } else if (child.placementKey() == root.placementKey()) {
-        stack.push(visitSubtreeNode(child, query.getSince(), subtree));
+        stack.push(visitSubtreeNode(child, query.getSince(), subtree, references));
       } else {
         subtree.addLinkedChildren(child.toBytes());
-        countMessageBytes(CHILD_BYTES);
+        countListBytes(CHILD_BYTES);
         reader.collectAncestry(stack.element().node, histories);
       }
+    }
+    subtree.addAllReferences(references.getReferences());
+    references.getNewestOmitted().ifPresent(subtree::setNewestOmittedReference);
+    if (isLive && subtree.getReferencesCount() > 0) {
+      addTargets(subtree);
     }
     facts.addSubtrees(subtree);
   }
 
+  /** The coordinator finds the members of a subtree along the paths to the changed nodes. */
+  private void addTargets(SubtreeFact.Builder subtree) {
+    Set<ByteString> changed = new HashSet<>();
+    subtree.getChangedNodesList().forEach(node -> changed.add(node.getNode()));
+    for (ReferenceWrite reference : subtree.getReferencesList()) {
+      if (changed.add(reference.getTarget())) {
+        subtree.addChangedNodes(ChangedNode.newBuilder().setNode(reference.getTarget()));
+        reader.collectAncestry(NodeId.of(reference.getTarget()), histories);
+        checkSize();
+      }
+    }
+  }
+
   private record Visit(NodeId node, Iterator<Edge> children) {}
 
-  private Visit visitSubtreeNode(NodeId node, long since, SubtreeFact.Builder subtree) {
+  private Visit visitSubtreeNode(
+      NodeId node, long since, SubtreeFact.Builder subtree, ReferenceSelector references) {
     Header header = reader.getHistory(node).getLatest();
     Set<String> changedFields = readFields(node, header, since);
     long from = since == 0 ? NodeHistory.LATEST : since;
     Iterator<Edge> children =
         reader.getEdges().iterate(node, from, NodeHistory.LATEST, EdgeReader.START);
-    List<ReferenceWrite> references = reader.readReferences(node, since);
-    subtree.addAllReferences(references);
-    if (header.writer().timestamp() > since || !changedFields.isEmpty() || !references.isEmpty()) {
+    references.addTarget(node);
+    if (header.writer().timestamp() > since || !changedFields.isEmpty()) {
       subtree.addChangedNodes(
           ChangedNode.newBuilder().setNode(node.toBytes()).addAllFields(changedFields));
       reader.collectAncestry(node, histories);
@@ -301,6 +334,7 @@ final class FactReader {
     if (header.creator().timestamp() > since) {
       names.addAll(reader.listInitialFieldNames(node));
     }
+    int[] nameBytes = {0};
     reader
         .getNodes()
         .forEachLastWrite(
@@ -309,6 +343,8 @@ final class FactReader {
             NodeHistory.LATEST,
             (name, timestamp) -> {
               if (timestamp > since) {
+                nameBytes[0] += CHILD_BYTES + name.length();
+                CommitLimit.LISTS.checkSize(listBytes + nameBytes[0]);
                 names.add(name);
               }
             });
@@ -325,25 +361,30 @@ final class FactReader {
     NodeId node = NodeId.of(query.getNode());
     reader.collectAncestry(node, histories);
     List<Header> headers = reader.getHistory(node).headers();
-    facts.addDetails(
+    var references = new ReferenceSelector(reader, query, this::countReferenceBytes);
+    references.addTarget(node);
+    DetailFact.Builder details =
         DetailFact.newBuilder()
             .addAllFields(headers.isEmpty() ? Set.of() : readFields(node, headers.getFirst(), 0))
-            .addAllReferences(reader.readReferences(node, query.getSince())));
+            .addAllReferences(references.getReferences());
+    references.getNewestOmitted().ifPresent(details::setNewestOmittedReference);
+    facts.addDetails(details);
   }
 
   private void readChildren(SinceQuery query) {
     NodeId parent = NodeId.of(query.getNode());
     ChildrenFact.Builder fact = ChildrenFact.newBuilder();
+    boolean includesLiveChildren = ListSelection.decode(query).includesLiveChildren();
     Iterator<Edge> edges = reader.getEdges().iterateWithFormer(parent, query.getSince());
     while (edges.hasNext()) {
       Edge edge = edges.next();
-      if (edge.isPresent()) {
+      if (edge.isPresent() && includesLiveChildren) {
         fact.addChildren(edge.child().toBytes());
-        countMessageBytes(CHILD_BYTES);
+        countListBytes(CHILD_BYTES);
       }
       if (edge.wasPresent() != edge.isPresent() || edge.timestamp() > query.getSince()) {
         fact.addChangedChildren(edge.child().toBytes());
-        countMessageBytes(CHILD_BYTES);
+        countListBytes(CHILD_BYTES);
         if (edge.child().placementKey() == parent.placementKey()) {
           reader.collectAncestry(edge.child(), histories);
         }

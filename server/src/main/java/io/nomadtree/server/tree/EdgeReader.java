@@ -28,6 +28,11 @@ public final class EdgeReader {
   private static final int FIRST_BATCH_SIZE = 16;
   private static final int MAX_BATCH_SIZE = 256;
 
+  private static final Comparator<Edge> HOLDER_ORDER =
+      Comparator.comparing(Edge::isPresent)
+          .thenComparingLong(Edge::timestamp)
+          .thenComparingInt(Edge::operationIndex);
+
   private final PartitionReader reader;
 
   EdgeReader(PartitionReader reader) {
@@ -41,19 +46,24 @@ public final class EdgeReader {
    * @param position only children after it
    */
   public Iterator<Edge> iterate(NodeId parent, long from, long to, byte[] position) {
-    return iterate(parent, from, to, position, /* includeAbsent= */ false);
+    return iterate(parent, null, from, to, position, /* includeAbsent= */ false);
   }
 
   /** Returns every edge that the node has or has had, compared between {@code from} and now. */
   public Iterator<Edge> iterateWithFormer(NodeId parent, long from) {
-    return iterate(parent, from, NodeHistory.LATEST, START, /* includeAbsent= */ true);
+    return iterate(parent, null, from, NodeHistory.LATEST, START, /* includeAbsent= */ true);
   }
 
   private Iterator<Edge> iterate(
-      NodeId parent, long from, long to, byte[] position, boolean includeAbsent) {
+      NodeId parent,
+      @Nullable String name,
+      long from,
+      long to,
+      byte[] position,
+      boolean includeAbsent) {
     return new Iterator<>() {
       private int batchSize = FIRST_BATCH_SIZE;
-      private List<Edge> batch = list(parent, null, from, to, position, batchSize, includeAbsent);
+      private List<Edge> batch = list(parent, name, from, to, position, batchSize, includeAbsent);
       private int index;
 
       @Override
@@ -61,7 +71,7 @@ public final class EdgeReader {
         if (index == batchSize) {
           batchSize = Math.min(4 * batchSize, MAX_BATCH_SIZE);
           batch =
-              list(parent, null, from, to, batch.getLast().getPosition(), batchSize, includeAbsent);
+              list(parent, name, from, to, batch.getLast().getPosition(), batchSize, includeAbsent);
           index = 0;
         }
         return index < batch.size();
@@ -103,13 +113,16 @@ public final class EdgeReader {
 
   /** Like {@link #findLastHolder(NodeId, String)}, as of {@code timestamp}. */
   public @Nullable Edge findLastHolder(NodeId parent, String name, long timestamp) {
-    return list(parent, name, timestamp, timestamp, START, Integer.MAX_VALUE, true).stream()
-        .filter(edge -> edge.timestamp() != 0)
-        .max(
-            Comparator.comparing(Edge::isPresent)
-                .thenComparingLong(Edge::timestamp)
-                .thenComparingInt(Edge::operationIndex))
-        .orElse(null);
+    Edge last = null;
+    for (Iterator<Edge> edges =
+            iterate(parent, name, timestamp, timestamp, START, /* includeAbsent= */ true);
+        edges.hasNext(); ) {
+      Edge edge = edges.next();
+      if (edge.timestamp() != 0 && (last == null || HOLDER_ORDER.compare(edge, last) > 0)) {
+        last = edge;
+      }
+    }
+    return last;
   }
 
   /** Returns the names with the NFC form of {@code name} that children have or have had. */
@@ -169,7 +182,7 @@ public final class EdgeReader {
     cursor.seek(
         position.length == 0
             ? prefix
-            : TreeKeys.getEndOfVersions(new KeyBuilder(prefix).addBytes(position).build()));
+            : TreeKeys.getEndOfVersions(new KeyBuilder(parentPrefix).addBytes(position).build()));
     while (cursor.isWithin(prefix) && edges.size() < limit) {
       byte[] edgePrefix = TreeKeys.removeVersion(cursor.getKey());
       boolean isPresent = isPresentAt(cursor, edgePrefix, to, after);

@@ -15,6 +15,7 @@ import io.nomadtree.server.storage.RangeCursor;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -25,6 +26,9 @@ import org.jspecify.annotations.Nullable;
  * only if the shard's read gate has admitted that timestamp, and a result at {@link
  * NodeHistory#LATEST} only under a lock. It holds no snapshot, so check the retention horizon after
  * reading.
+ *
+ * <p>No method returns a whole list that grows with the data. It returns an iterator, calls an
+ * action for each entry, or takes a limit.
  */
 public final class TreeReader implements Ancestry, AutoCloseable {
   private final PartitionReader partitions;
@@ -201,17 +205,27 @@ public final class TreeReader implements Ancestry, AutoCloseable {
     return new EncodedVersion(versions.getFirst()).getValue();
   }
 
-  /** Returns the live references to {@code target} that were written after {@code since}. */
-  public List<ReferenceWrite> readReferences(NodeId target, long since) {
+  /**
+   * Returns the live references to {@code target} that were written after {@code since}, newest
+   * first. It reads one for each step, because their number has no limit.
+   */
+  public Iterator<ReferenceWrite> iterateReferences(NodeId target, long since) {
     byte[] prefix = TreeKeys.createReferencePrefix(target).build();
-    List<ReferenceWrite> references = new ArrayList<>(0);
     RangeCursor cursor = partitions.openReferences(target, since);
-    for (cursor.seek(prefix);
-        cursor.isWithin(prefix) && TreeKeys.getTimestamp(cursor.getKey()) > since;
-        cursor.next()) {
-      references.add(cursor.parseValue(ReferenceWrite.parser()));
-    }
-    return references;
+    cursor.seek(prefix);
+    return new Iterator<>() {
+      @Override
+      public boolean hasNext() {
+        return cursor.isWithin(prefix) && TreeKeys.getTimestamp(cursor.getKey()) > since;
+      }
+
+      @Override
+      public ReferenceWrite next() {
+        ReferenceWrite reference = cursor.parseValue(ReferenceWrite.parser());
+        cursor.next();
+        return reference;
+      }
+    };
   }
 
   @Override

@@ -484,7 +484,7 @@ record CauseFinder(TreeFacts tree, FactHistory history, Chain chain) {
 
   private void addExpansionFacts(NodeId node, Writer merge, Set<Fact> facts) {
     tree.listFieldNames(node).forEach(field -> facts.add(Fact.ofField(node, field)));
-    Collection<NodeId> children = tree.getChildren(node, chain.getEffectiveBase()).changed();
+    Collection<NodeId> children = tree.listChangedChildren(node, chain.getEffectiveBase());
     tree.requireHistories(children);
     for (NodeId child : children) {
       facts.add(Fact.ofEdge(node, child));

@@ -12,6 +12,7 @@ import io.nomadtree.protocol.Merge;
 import io.nomadtree.protocol.OperationKind;
 import io.nomadtree.protocol.Value;
 import io.nomadtree.server.auth.Grants;
+import io.nomadtree.server.shard.ListSelection;
 import io.nomadtree.server.tree.Cell;
 import io.nomadtree.server.tree.Header;
 import io.nomadtree.server.tree.NodeHistory;
@@ -98,7 +99,9 @@ final class EndingGuards {
   private void rejectMergeSurvivors(NodeId root) {
     long base = chain.getEffectiveBase();
     for (TreeFacts.Reference reference :
-        tree.getSubtree(root, references.getOldestUnseenTimestamp()).references()) {
+        tree.getSubtree(root, references.getOldestUnseenTimestamp(), ListSelection.ofMarks(base))
+            .references()
+            .selected()) {
       Writer writer = reference.writer();
       if (writer.kind() == OperationKind.MERGE
           && writer.timestamp() > base
@@ -158,10 +161,17 @@ final class EndingGuards {
   private void endSubtree(
       NodeId root, @Nullable NodeId into, DiscardGuard.Observed observed, Writer writer) {
     successors.checkSubtree(root);
-    TreeFacts.Subtree subtree = tree.getSubtree(root, references.getOldestUnseenTimestamp());
+    long since = references.getOldestUnseenTimestamp();
+    TreeFacts.Subtree subtree = tree.getSubtree(root, since, ListSelection.NEWEST_REFERENCES);
     Set<Long> partitions = new HashSet<>();
     subtree.partitionTops().forEach(top -> partitions.add(top.placementKey()));
-    references.check(subtree.references(), source -> isInside(source, root, partitions));
+    references.check(
+        selection ->
+            (selection.equals(ListSelection.NEWEST_REFERENCES)
+                    ? subtree
+                    : tree.getSubtree(root, since, selection))
+                .references(),
+        source -> isInside(source, root, partitions));
     discards.checkSubtree(root, observed);
 
     for (NodeId top : subtree.partitionTops()) {
@@ -185,7 +195,6 @@ final class EndingGuards {
         BatchingTree.compute(tree, hasMergedChildren, live -> MergePlan.create(live, node, into));
 
     Map<NodeId, Map<String, Value>> fieldsBySource = new HashMap<>();
-    List<TreeFacts.Reference> incoming = new ArrayList<>();
     Set<NodeId> combined = new HashSet<>();
     MissingFact.forEach(
         plan.pairs(),
@@ -200,14 +209,17 @@ final class EndingGuards {
               List.<Runnable>of(
                   () -> tree.requireHistories(List.of(pair.destination())),
                   () -> fieldsBySource.put(pair.source(), readFields(pair)),
-                  () ->
-                      incoming.addAll(
-                          tree.listReferences(
-                              pair.source(), references.getOldestUnseenTimestamp()))),
+                  () -> listReferences(pair, ListSelection.NEWEST_REFERENCES)),
               Runnable::run);
         });
     successors.checkPlan(plan);
-    references.check(incoming, combined::contains);
+    references.check(
+        selection -> {
+          List<TreeFacts.References> parts = new ArrayList<>();
+          MissingFact.forEach(plan.pairs(), pair -> parts.add(listReferences(pair, selection)));
+          return TreeFacts.References.combine(parts);
+        },
+        combined::contains);
     loadCopiedTargets(plan, fieldsBySource);
     discards.checkPlan(
         plan, BatchingTree.compute(tree, live -> DiscardedFacts.ofPlan(live, plan)), observed);
@@ -231,6 +243,10 @@ final class EndingGuards {
     }
     expansions.add(new Expansion(writer, node, plan.pairs()));
     hasMergedChildren = true;
+  }
+
+  private TreeFacts.References listReferences(MergePlan.Pair pair, ListSelection selection) {
+    return tree.listReferences(pair.source(), references.getOldestUnseenTimestamp(), selection);
   }
 
   /** A child without a namesake can still meet another spelling of its name at a survivor. */

@@ -3,6 +3,7 @@ package io.nomadtree.server.validation;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Values;
 import io.nomadtree.protocol.GuardFailure;
+import io.nomadtree.server.shard.ListSelection;
 import io.nomadtree.server.tree.Writer;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -10,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Function;
 import java.util.function.Predicate;
 
 /** Keeps a delete or merge from ending the target of a live reference that its author missed. */
@@ -23,18 +25,26 @@ record ReferenceGuard(TreeFacts tree, FactHistory history, Chain chain, AuthorHi
   }
 
   /**
-   * Throws if one of {@code references}, whose targets end, remains and is not unchanged.
+   * Throws if a reference, whose target ends, remains and is not unchanged. The newest such one
+   * decides, so it reads older references only while it has found none.
    *
+   * @param reader selects from the references above {@link #getOldestUnseenTimestamp}
    * @param isDiscarded whether the operation discards the fields of a live source
    */
-  void check(List<TreeFacts.Reference> references, Predicate<NodeId> isDiscarded) {
-    List<Fact> unseen = listNewestUnseen(references, isDiscarded);
-    if (!unseen.isEmpty()) {
-      throw new FailedGuard(
-          GuardFailure.UNSEEN_CHANGE,
-          "node " + unseen.getFirst().node() + " has a live reference to a node that would end",
-          unseen);
-    }
+  void check(Function<ListSelection, TreeFacts.References> reader, Predicate<NodeId> isDiscarded) {
+    ListSelection selection = ListSelection.NEWEST_REFERENCES;
+    TreeFacts.References references;
+    do {
+      references = reader.apply(selection);
+      List<Fact> unseen = listNewestUnseen(references.listNewest(), isDiscarded);
+      if (!unseen.isEmpty()) {
+        throw new FailedGuard(
+            GuardFailure.UNSEEN_CHANGE,
+            "node " + unseen.getFirst().node() + " has a live reference to a node that would end",
+            unseen);
+      }
+      selection = selection.withMoreReferences();
+    } while (references.newestOmitted() != null);
   }
 
   private List<Fact> listNewestUnseen(

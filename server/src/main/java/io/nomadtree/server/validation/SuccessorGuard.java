@@ -4,6 +4,7 @@ import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Values;
 import io.nomadtree.core.view.MergePlan;
 import io.nomadtree.protocol.OperationKind;
+import io.nomadtree.server.shard.ListSelection;
 import io.nomadtree.server.tree.Cell;
 import io.nomadtree.server.tree.Header;
 import io.nomadtree.server.tree.NodeHistory;
@@ -84,7 +85,7 @@ record SuccessorGuard(
   void checkRelocation(Fact position) {
     if (canHaveSuccessors()) {
       checkStructure(position);
-      checkEnsures(tree.listReferences(position.node(), getSince()));
+      checkEnsures(listMarks(position.node()));
     }
   }
 
@@ -116,7 +117,7 @@ record SuccessorGuard(
   /** Checks a delete or plain merge of the live {@code root}. */
   void checkSubtree(NodeId root) {
     if (canHaveSuccessors()) {
-      TreeFacts.Subtree subtree = tree.getSubtree(root, 0);
+      TreeFacts.Subtree subtree = tree.getSubtree(root, 0, ListSelection.ofMarks(getSince()));
       checkEnsures(subtree.references());
       MissingFact.forEach(
           subtree.fieldsByNode().entrySet(),
@@ -133,7 +134,7 @@ record SuccessorGuard(
         plan.pairs(),
         pair -> {
           Set<String> fields = tree.listFieldNames(pair.source());
-          checkEnsures(tree.listReferences(pair.source(), getSince()));
+          checkEnsures(listMarks(pair.source()));
           checkEnding(pair.source(), fields);
           checkNotEnded(pair.destination());
           if (!pair.isCopy()) {
@@ -195,13 +196,17 @@ record SuccessorGuard(
   }
 
   private Collection<NodeId> listChangedChildren(NodeId parent) {
-    Collection<NodeId> children = tree.getChildren(parent, getSince()).changed();
+    Collection<NodeId> children = tree.listChangedChildren(parent, getSince());
     tree.requireHistories(children);
     return children;
   }
 
-  private void checkEnsures(List<TreeFacts.Reference> references) {
-    for (TreeFacts.Reference reference : references) {
+  private TreeFacts.References listMarks(NodeId node) {
+    return tree.listReferences(node, getSince(), ListSelection.ofMarks(getSince()));
+  }
+
+  private void checkEnsures(TreeFacts.References references) {
+    for (TreeFacts.Reference reference : references.selected()) {
       if (reference.isPresenceMark() || reference.isNameLookup()) {
         checkWriter(reference.writer(), reference.target());
       }

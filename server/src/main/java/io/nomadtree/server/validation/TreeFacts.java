@@ -7,6 +7,7 @@ import io.nomadtree.protocol.OperationKind;
 import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.protocol.Value;
 import io.nomadtree.server.proto.TransactionFact;
+import io.nomadtree.server.shard.ListSelection;
 import io.nomadtree.server.shard.TextDigests;
 import io.nomadtree.server.shard.WriterSummaryQuery;
 import io.nomadtree.server.tree.Ancestry;
@@ -15,6 +16,7 @@ import io.nomadtree.server.tree.FieldVersion;
 import io.nomadtree.server.tree.Header;
 import io.nomadtree.server.tree.NodeHistory;
 import io.nomadtree.server.tree.Writer;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -69,17 +71,45 @@ public interface TreeFacts extends Ancestry {
   }
 
   /**
+   * At least the references of a {@link ListSelection}.
+   *
+   * @param newestOmitted null if none is missing, or the selection asks for none
+   */
+  record References(List<Reference> selected, @Nullable Writer newestOmitted) {
+    static References combine(List<References> parts) {
+      List<Reference> selected = new ArrayList<>();
+      Writer newestOmitted = null;
+      for (References part : parts) {
+        selected.addAll(part.selected);
+        newestOmitted = getLater(newestOmitted, part.newestOmitted);
+      }
+      return new References(selected, newestOmitted);
+    }
+
+    public static @Nullable Writer getLater(@Nullable Writer first, @Nullable Writer second) {
+      return first == null || (second != null && second.isAfter(first)) ? second : first;
+    }
+
+    /** Returns those that are newer than every omitted one. */
+    List<Reference> listNewest() {
+      return selected.stream()
+          .filter(reference -> newestOmitted == null || reference.writer.isAfter(newestOmitted))
+          .toList();
+    }
+  }
+
+  /**
    * The part of a live subtree that changed after a timestamp.
    *
    * @param fieldsByNode at least the nodes and fields that were written since, and their ancestors
    * @param partitionTops the root, and each node whose parent is in another partition
-   * @param references at least those to a node of the subtree that were written since
+   * @param references of those to a node of the subtree that were written since
    * @param mayHaveChanged false only if it has the same nodes and fields as at the timestamp
    */
   record Subtree(
       Map<NodeId, Set<String>> fieldsByNode,
       List<NodeId> partitionTops,
-      List<Reference> references,
+      References references,
       boolean mayHaveChanged) {}
 
   /** Returns the latest header of a node that another node or a slot refers to. */
@@ -147,8 +177,8 @@ public interface TreeFacts extends Ancestry {
   /** Returns the names of all fields that the node has ever had. */
   Set<String> listFieldNames(NodeId node);
 
-  /** Returns at least the references to {@code target} that were written after {@code since}. */
-  List<Reference> listReferences(NodeId target, long since);
+  /** Selects from the references to {@code target} that were written after {@code since}. */
+  References listReferences(NodeId target, long since, ListSelection selection);
 
   /**
    * Returns whether only the edge of {@code node} was read, because its shard is down, and that
@@ -160,13 +190,23 @@ public interface TreeFacts extends Ancestry {
 
   Children getChildren(NodeId parent, long since);
 
+  /** Returns {@link Children#changed}, without reading the other children into memory. */
+  default Collection<NodeId> listChangedChildren(NodeId parent, long since) {
+    return getChildren(parent, since).changed();
+  }
+
   /** Returns the hash of the live children, as an expectChildren observes it. */
   default ByteString hashChildren(NodeId parent) {
     return ObservedHash.ofChildren(getChildren(parent, NodeHistory.LATEST).live());
   }
 
   /** Throws {@code LIMIT_EXCEEDED} if the result is too large for one commit. */
-  Subtree getSubtree(NodeId root, long since);
+  Subtree getSubtree(NodeId root, long since, ListSelection selection);
+
+  /** Returns the subtree without its references. */
+  default Subtree getSubtree(NodeId root, long since) {
+    return getSubtree(root, since, ListSelection.NONE);
+  }
 
   /** A version at or below this timestamp can lack the one before it. */
   long getHorizon();

@@ -9,6 +9,7 @@ import io.nomadtree.server.proto.PartitionUpdate;
 import io.nomadtree.server.proto.PartitionWrite;
 import io.nomadtree.server.proto.ShardWrites;
 import io.nomadtree.server.simulation.MemoryStore;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -126,9 +127,11 @@ class LateRecordTest {
 
   private List<Long> listReferenceTimestamps(long since) {
     try (TreeReader reader = tree.openReader()) {
-      return reader.readReferences(NodeId.ROOT, since).stream()
-          .map(reference -> reference.getWriter().getTimestamp())
-          .toList();
+      List<Long> timestamps = new ArrayList<>();
+      reader
+          .iterateReferences(NodeId.ROOT, since)
+          .forEachRemaining(reference -> timestamps.add(reference.getWriter().getTimestamp()));
+      return timestamps;
     }
   }
 

@@ -7,6 +7,7 @@ import io.nomadtree.core.codec.DecodedOperation;
 import io.nomadtree.core.codec.InsertedFields;
 import io.nomadtree.protocol.Reference;
 import io.nomadtree.protocol.Value;
+import io.nomadtree.server.shard.ListSelection;
 import io.nomadtree.server.tree.Cell;
 import io.nomadtree.server.tree.FieldVersion;
 import io.nomadtree.server.tree.Header;
@@ -117,7 +118,11 @@ final class MemoryTree implements TreeFacts, TreeEffects {
   }
 
   @Override
-  public List<Reference> listReferences(NodeId target, long since) {
+  public References listReferences(NodeId target, long since, ListSelection selection) {
+    return new References(listReferences(target), null);
+  }
+
+  private List<Reference> listReferences(NodeId target) {
     return references.stream().filter(reference -> reference.target().equals(target)).toList();
   }
 
@@ -136,17 +141,20 @@ final class MemoryTree implements TreeFacts, TreeEffects {
   }
 
   @Override
-  public Subtree getSubtree(NodeId root, long since) {
+  public Subtree getSubtree(NodeId root, long since, ListSelection selection) {
     Subtree subtree =
         new Subtree(
-            new LinkedHashMap<>(), List.of(root), new ArrayList<>(), /* mayHaveChanged= */ true);
+            new LinkedHashMap<>(),
+            List.of(root),
+            new References(new ArrayList<>(), null),
+            /* mayHaveChanged= */ true);
     addMembers(root, subtree);
     return subtree;
   }
 
   private void addMembers(NodeId node, Subtree subtree) {
     subtree.fieldsByNode().put(node, listFieldNames(node));
-    subtree.references().addAll(listReferences(node, 0));
+    subtree.references().selected().addAll(listReferences(node));
     getChildren(node, 0).live().forEach(child -> addMembers(child, subtree));
   }
 
