@@ -63,22 +63,20 @@ public final class BackupCommand implements Callable<Integer> {
       List<String> losses =
           new AttachmentBackup(spec.commandLine())
               .backUp(new ClusterObjects(cluster), outputDirectory);
-      // Release 0.4.0 refuses a manifest with the list, and a rollback can still need this backup.
-      AttachmentList attachments =
-          losses.isEmpty()
-                  && cluster.createServer().getStatus().getMap().getActiveClusterVersion()
-                      < ClusterVersion.RELEASE_0_5
-              ? null
-              : AttachmentList.write(outputDirectory, losses);
+      Manifest header =
+          Manifest.create(
+              snapshot.timestamp(),
+              cluster.readDate(snapshot.timestamp()),
+              snapshot.horizon(),
+              snapshot.epochs());
+      int clusterVersion = cluster.createServer().getStatus().getMap().getActiveClusterVersion();
       Manifest manifest =
           directory.writeManifest(
-              Manifest.create(
-                      snapshot.timestamp(),
-                      cluster.readDate(snapshot.timestamp()),
-                      snapshot.horizon(),
-                      snapshot.epochs())
-                  .withAttachments(attachments),
+              losses.isEmpty() && clusterVersion < ClusterVersion.RELEASE_0_5
+                  ? header.withFormatOfRelease040()
+                  : header.withAttachments(AttachmentList.write(outputDirectory, losses)),
               /* tail= */ null);
+
       if (!isCopyOnly) {
         recordBackup(client, manifest);
       }

@@ -7,6 +7,7 @@ import io.nomadtree.core.Timestamps;
 import io.nomadtree.protocol.EpochOrigin;
 import io.nomadtree.server.backup.BackupFormat;
 import io.nomadtree.server.proto.EpochState;
+import io.nomadtree.server.rpc.ClusterVersion;
 import io.nomadtree.server.runtime.DurableFiles;
 import io.nomadtree.server.runtime.JsonFiles;
 import io.nomadtree.server.shard.Epochs;
@@ -28,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * @param horizon history at or below it can be missing
  * @param origins the restores that led to {@code epoch}, oldest first
  * @param tail of a salvage: the later verdicts, one chunk on each page
- * @param attachments null if release 0.4.0 has written the backup, or can still have to read it
+ * @param attachments null up to version 5, and for a salvage
  */
 @JsonIgnoreProperties("receiptSecret") // Only version 4 has it.
 record Manifest(
@@ -41,7 +42,7 @@ record Manifest(
     List<PageFile> files,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable PageFile tail,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable AttachmentList attachments) {
-  static final int FORMAT_VERSION = BackupFormat.VERSION;
+  static final int FORMAT_VERSION = BackupFormat.STORED_VERSION;
 
   private static final String FILE_NAME = "manifest.json";
   private static final String CHECKSUM_FILE_NAME = "manifest.sha256";
@@ -96,10 +97,21 @@ record Manifest(
 
   Manifest withFiles(List<PageFile> newFiles, @Nullable PageFile newTail) {
     return new Manifest(
-        FORMAT_VERSION, timestamp, time, horizon, epoch, origins, newFiles, newTail, attachments);
+        formatVersion, timestamp, time, horizon, epoch, origins, newFiles, newTail, attachments);
   }
 
-  Manifest withAttachments(@Nullable AttachmentList list) {
+  /** For a cluster that can still go back to release 0.4.0. */
+  Manifest withFormatOfRelease040() {
+    return new Manifest(
+        BackupFormat.VERSION, timestamp, time, horizon, epoch, origins, files, tail, null);
+  }
+
+  /** Returns the cluster version that the nodes of a restore must support. */
+  int findClusterVersion() {
+    return formatVersion > BackupFormat.VERSION ? ClusterVersion.RELEASE_0_5 : 0;
+  }
+
+  Manifest withAttachments(AttachmentList list) {
     return new Manifest(formatVersion, timestamp, time, horizon, epoch, origins, files, tail, list);
   }
 

@@ -165,6 +165,7 @@ public final class RestoreCommand implements Callable<Integer> {
       }
       try (ClusterConnection cluster = new ClusterConnection(connection, parallelism)) {
         BackupLoader loader = createLoader(cluster);
+        loader.requireClusterVersion(manifest.findClusterVersion());
         loader.beginRestore(manifest.proposeState(BackupLoader.createEpoch(new SecureRandom())));
         for (PageFile file : manifest.files()) {
           tasks.addTask(

@@ -61,9 +61,9 @@ class DamagedBackupTest {
 
   @Test
   void refusesNewerFormat() throws IOException {
-    Files.writeString(manifest, "{\"formatVersion\": 6, \"volumes\": []}");
+    Files.writeString(manifest, "{\"formatVersion\": 7, \"volumes\": []}");
 
-    verifyBackup().assertFailure(1, "has format version 6; this release reads versions 1 to 5");
+    verifyBackup().assertFailure(1, "has format version 7; this release reads versions 1 to 6");
   }
 
   private CommandResult verifyBackup() {

@@ -31,7 +31,10 @@ import java.util.zip.CRC32C;
  * {@code UNSUPPORTED_VERSION} for one of a later release.
  */
 public final class ArchiveFormat {
-  public static final int VERSION = 1;
+  /** Only the manifests of cluster version 1 have it. Every reader of the log begins with one. */
+  public static final int VERSION = 2;
+
+  private static final int FIRST_VERSION = 1;
 
   /** "NTAR" in ASCII. */
   private static final int MAGIC = 0x4e544152;
@@ -122,7 +125,13 @@ public final class ArchiveFormat {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    ByteBuffer buffer = ByteBuffer.wrap(bytes).putInt(MAGIC).putInt(VERSION);
+    ByteBuffer buffer =
+        ByteBuffer.wrap(bytes)
+            .putInt(MAGIC)
+            .putInt(
+                message instanceof ArchiveManifest manifest && manifest.getClusterVersion() > 0
+                    ? VERSION
+                    : FIRST_VERSION);
     buffer.putInt(bytes.length - CHECKSUM_BYTES, computeChecksum(buffer));
     return UnsafeByteOperations.unsafeWrap(bytes);
   }
@@ -137,7 +146,7 @@ public final class ArchiveFormat {
       throw new DamagedObjectException(name, "is damaged: its checksum is wrong");
     }
     int version = buffer.getInt(Integer.BYTES);
-    if (version != VERSION) {
+    if (version < FIRST_VERSION || version > VERSION) {
       throw createVersionError(name, "format " + Integer.toUnsignedString(version));
     }
     T message;

@@ -312,6 +312,7 @@ final class RoundRunner {
     ArchiveManifest.Builder manifest =
         ArchiveManifest.newBuilder()
             .setTimestamp(timestamp)
+            .setClusterVersion(router.getClusterVersion().active())
             .setErasureCount(erasureCount)
             .setCompleteAfter(previous.getCompleteAfter());
     lastEntryCount = 0;

@@ -27,6 +27,7 @@ public record BackupClient(Function<BackupRequest, CompletableFuture<BackupRespo
         action
             .clone()
             .setFormatVersion(BackupFormat.VERSION)
+            .setMaxStoredVersion(BackupFormat.STORED_VERSION)
             .setFirstKey(range.firstKey())
             .setLastKey(range.lastKey())
             .build();

@@ -28,6 +28,12 @@ public final class BackupFormat {
   public static final int VERSION = 5;
 
   /**
+   * The version of a backup's directory from cluster version 1 on. Its pages are those of {@link
+   * #VERSION}, but release 0.4.0 would misread their transactions.
+   */
+  public static final int STORED_VERSION = 6;
+
+  /**
    * The transactions and verdicts of one upload are one record, which follows others on its page.
    */
   private static final int MAX_PAGE_BYTES = 4 * Limits.MAX_REQUEST_BYTES;

@@ -22,6 +22,7 @@ import io.nomadtree.server.proto.ShardEntry;
 import io.nomadtree.server.proto.ShardRequest;
 import io.nomadtree.server.proto.ShardResponse;
 import io.nomadtree.server.retention.HorizonPlanner;
+import io.nomadtree.server.rpc.ClusterVersion;
 import io.nomadtree.server.rpc.Futures;
 import io.nomadtree.server.rpc.KeyRange;
 import io.nomadtree.server.rpc.ShardRouter;
@@ -84,7 +85,19 @@ public final class BackupService {
     if (request.hasRestoreErasure() || request.hasApplyErasures()) {
       return routeErasures(router, request);
     }
+    ClusterVersion version = router.getClusterVersion();
+    if (request.hasReadState()) {
+      int supported = Math.max(version.active(), version.supported());
+      return callOwner(router, request)
+          .thenApply(
+              response -> response.toBuilder().setSupportedClusterVersion(supported).build());
+    }
     if (request.hasBeginBackup()) {
+      if (version.isActive(ClusterVersion.RELEASE_0_5)) {
+        BackupFormat.checkVersions(
+            Math.max(request.getFormatVersion(), request.getMaxStoredVersion()),
+            BackupFormat.STORED_VERSION);
+      }
       return ensureIdempotencySecret(router, request.getBeginBackup())
           .thenCompose(_ -> callOwner(router, request.toBuilder().setReadState(true).build()));
     }

@@ -48,6 +48,7 @@ public final class ArchiveRestore {
   RestorePlan planRestore(Optional<Epochs> begun, RandomGenerator random) {
     epoch = begun.map(Epochs::getCurrent).orElseGet(() -> loader.reserveEpoch(random));
     RestorePlanner planner = new RestorePlanner(reader);
+    loader.requireClusterVersion(planner.getClusterVersion());
     warnOfOtherSuccessor(reader, planner, epoch);
     return planner.createPlan(request, selectCut(planner, begun), pages);
   }

@@ -40,6 +40,7 @@ public final class BackupLoader {
   private int epoch;
   private long logPageCount;
   private long backupTimestamp;
+  private int supportedClusterVersion;
   private final List<ErasureDocument> erasures = new ArrayList<>();
 
   public BackupLoader(BackupClient client, Awaiter awaiter) {
@@ -58,6 +59,20 @@ public final class BackupLoader {
   /** Epochs are random, so that two restores of one backup differ. */
   public static int createEpoch(RandomGenerator random) {
     return random.nextInt(2, Integer.MAX_VALUE);
+  }
+
+  /** Throws unless all nodes can read what a cluster has written at {@code version}. */
+  public void requireClusterVersion(int version) {
+    if (version > supportedClusterVersion) {
+      supportedClusterVersion =
+          callRoot(BackupRequest.newBuilder().setReadState(true)).getSupportedClusterVersion();
+    }
+    if (version > supportedClusterVersion) {
+      throw new NomadtreeException(
+          ErrorCode.UNSUPPORTED_VERSION,
+          "the source has cluster version %d, but the cluster's nodes support only %d; upgrade them"
+              .formatted(version, supportedClusterVersion));
+    }
   }
 
   /** Returns the epoch that all runs of a restore into this cluster use. The first chooses it. */

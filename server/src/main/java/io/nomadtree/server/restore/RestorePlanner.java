@@ -44,6 +44,10 @@ final class RestorePlanner {
     }
   }
 
+  int getClusterVersion() {
+    return epochs.getLast().getLastManifest().getClusterVersion();
+  }
+
   int getNewestEpoch() {
     return epochs.getLast().getEpoch();
   }

@@ -87,8 +87,7 @@ public final class Standby {
 
   /** Applies what the archive has gained. Returns false once a promotion has sealed it. */
   public boolean advance() {
-    ArchiveManifest last =
-        reader.awaiter().await(Manifests.findLast(reader.store(), followedEpoch)).manifest();
+    ArchiveManifest last = findLastManifest();
     if (last.hasSeal()) {
       checkSuccessor(last.getSeal().getSuccessorEpoch());
       return false;
@@ -219,6 +218,7 @@ public final class Standby {
   /** If another process has begun a step first, it applies that one instead. */
   private void runNextStep(ArchiveManifest last, boolean isLast) {
     ArchiveManifest applied = checkContinuity(last);
+    loader.requireClusterVersion(last.getClusterVersion());
     ArchiveManifest end = last.getNumber() > applied.getNumber() ? last : applied;
     adoptState(
         beginStep(
@@ -266,11 +266,14 @@ public final class Standby {
     try {
       manifest = readManifest(number);
     } catch (DamagedObjectException e) {
+      // Another archive, or a gap, shows that the manifest will not return.
       long archiveId = readHeader(followedEpoch).getArchiveId();
-      throw archiveId != 0 && archiveId != step.getArchiveId()
+      throw (archiveId != 0 && archiveId != step.getArchiveId())
+              || findLastManifest().getCompleteAfter() > step.getBaseTimestamp()
           ? createOtherLogError()
           : createUnusable(Failures.describe(e));
     }
+
     for (StandbyStep.Position position : List.of(step.getFirstPosition(), step.getLastPosition())) {
       if (position.getNumber() == number && position.getTimestamp() != manifest.getTimestamp()) {
         throw createOtherLogError();
@@ -283,8 +286,7 @@ public final class Standby {
   private NomadtreeException createOtherLogError() {
     String problem =
         "the archive does not have the log that this standby has followed, so it was moved, emptied or replaced with an earlier copy";
-    ArchiveManifest last =
-        reader.awaiter().await(Manifests.findLast(reader.store(), followedEpoch)).manifest();
+    ArchiveManifest last = findLastManifest();
     return step.getClusterId() == readHeader(followedEpoch).getClusterId()
             && last.getTimestamp() > step.getLastPosition().getTimestamp()
         ? storeRefusal(problem)
@@ -362,6 +364,10 @@ public final class Standby {
 
   private LogReplayer createReplayer(long appliedTimestamp) {
     return new LogReplayer(loader, reader.awaiter(), appliedTimestamp, maxPageBytes);
+  }
+
+  private ArchiveManifest findLastManifest() {
+    return reader.awaiter().await(Manifests.findLast(reader.store(), followedEpoch)).manifest();
   }
 
   private ArchiveManifest readManifest(long number) {

@@ -82,6 +82,24 @@ final class ArchiveFenceScriptTest extends ArchiveTestBase {
   }
 
   @Test
+  void keepsRelease040FromItsArchiveAndItsBackups() {
+    checker.awaitCaughtUp();
+    BackupRequest begin =
+        BackupRequest.newBuilder()
+            .setFormatVersion(BackupFormat.VERSION)
+            .setBeginBackup(ByteString.copyFrom(new byte[BackupService.SECRET_BYTES]))
+            .build();
+
+    ByteString manifest = store.getObjects().get(ArchiveFormat.getName(getLastManifest()));
+
+    assertThat(manifest.asReadOnlyByteBuffer().getInt(Integer.BYTES)).isEqualTo(2);
+    assertThatThrownBy(
+            () ->
+                simulation.await(getNode().runBackupStep(SimulatedCluster.OPERATOR, begin), 60_000))
+        .hasMessageContaining("the command has backup format 5 and the cluster has 6");
+  }
+
+  @Test
   void servesABackupAfterItHasStopped() {
     sealArchive();
     commit(rep);
@@ -89,6 +107,7 @@ final class ArchiveFenceScriptTest extends ArchiveTestBase {
     BackupRequest begin =
         BackupRequest.newBuilder()
             .setFormatVersion(BackupFormat.VERSION)
+            .setMaxStoredVersion(BackupFormat.STORED_VERSION)
             .setBeginBackup(ByteString.copyFrom(new byte[BackupService.SECRET_BYTES]))
             .build();
 

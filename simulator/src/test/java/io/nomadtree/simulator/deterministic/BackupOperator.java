@@ -63,7 +63,10 @@ final class BackupOperator {
   Backup createBackup(Runnable beforeTimestamp, Runnable afterSection) {
     byte[] secret = new byte[BackupService.SECRET_BYTES];
     random.nextBytes(secret);
-    runStep(BackupRequest.newBuilder().setBeginBackup(ByteString.copyFrom(secret)));
+    runStep(
+        BackupRequest.newBuilder()
+            .setMaxStoredVersion(BackupFormat.STORED_VERSION)
+            .setBeginBackup(ByteString.copyFrom(secret)));
     List<ByteString> pages = new ArrayList<>();
     readSection(ReadBackupPage.newBuilder().setSection(BackupSection.DEVICES), pages);
     beforeTimestamp.run();
