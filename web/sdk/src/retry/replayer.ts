@@ -251,7 +251,7 @@ class Attempt {
       // Any other operation conflicts only with the end of its node, which no consent passes.
       const acceptsConsent =
         operation.op === "expect"
-          ? Boolean(operation.otherwise?.length)
+          ? operation.otherwise.length > 0
           : !["insert", "expectChildren"].includes(operation.op);
       const consentToken = acceptsConsent
         ? this.#createConsentToken(operationIndex, operation)

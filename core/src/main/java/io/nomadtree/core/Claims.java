@@ -7,6 +7,7 @@ import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.Verdict;
 import io.nomadtree.protocol.VerdictStatus;
 import java.util.List;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Derives claims from verdicts, also from those that releases before 0.4.0 have stored. */
@@ -63,6 +64,8 @@ public final class Claims {
   public static List<Integer> listFallbackIndexes(Transaction transaction, Receipt receipt) {
     // The indexes of a receipt do not count the resolve that begins a retry.
     int offset = transaction.hasFirstAttempt() ? 1 : 0;
-    return receipt.getFallbackIndexesList().stream().map(index -> index + offset).toList();
+    return receipt.getFallbackIndexesList().stream()
+        .map(index -> index + offset)
+        .collect(Collectors.toList());
   }
 }

@@ -66,10 +66,13 @@ record Schema(Database database) {
       return null;
     }
     // Release 0.4.0 has created the table without cluster_id.
-    String query =
-        "SELECT mapping, cursor, timestamp, to_json(state) ->> 'cluster_id', epoch FROM %s state";
     @Nullable String[] cells =
-        database.queryRows(query.formatted(getStateTable()), List.of()).getFirst();
+        database
+            .queryRows(
+                "SELECT mapping, cursor, timestamp, to_json(state) ->> 'cluster_id', epoch FROM %s state"
+                    .formatted(getStateTable()),
+                List.of())
+            .getFirst();
     return new State(
         Objects.requireNonNull(cells[0]),
         Objects.requireNonNull(cells[1]),

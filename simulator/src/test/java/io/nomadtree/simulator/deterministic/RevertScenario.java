@@ -169,10 +169,11 @@ final class RevertScenario {
    */
   private List<String> listMerge(String duplicate) {
     String survivor = accounts.get((accounts.indexOf(duplicate) + 1) % accounts.size());
-    String insert = "{'op':'insert','parent':'/accounts','name':'%s','placement':'spread'}";
     int balance = balancesByAccount.get(duplicate);
     if (survivor.equals(duplicate) || balance == 0) {
-      return List.of(insert.formatted("a" + random.nextInt(ACCOUNT_COUNT)));
+      return List.of(
+          "{'op':'insert','parent':'/accounts','name':'a%d','placement':'spread'}"
+              .formatted(random.nextInt(ACCOUNT_COUNT)));
     }
     return List.of(
         formatExpect(duplicate, "balance", balance),
