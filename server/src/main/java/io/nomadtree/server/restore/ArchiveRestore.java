@@ -128,7 +128,7 @@ public final class ArchiveRestore {
     OptionalInt successor = new Seals(reader).findSuccessor(planner.getNewestEpoch());
     if (successor.isPresent() && successor.getAsInt() != ownEpoch) {
       reader.warn(
-          "An earlier restore has sealed this archive for epoch %d, which has no commit here. If that cluster has served, its own archive is the newer one."
+          "An earlier restore has sealed this archive for epoch %d, which has no round here. If that cluster has served, its own archive is the newer one."
               .formatted(successor.getAsInt()));
     }
   }

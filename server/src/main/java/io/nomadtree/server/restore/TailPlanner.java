@@ -6,6 +6,8 @@ import io.nomadtree.core.TransactionIds;
 import io.nomadtree.protocol.EpochOrigin;
 import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.server.archive.ArchiveNames;
+import io.nomadtree.server.archive.Manifests;
+import io.nomadtree.server.objectstore.ObjectStores;
 import io.nomadtree.server.proto.ArchiveManifest;
 import io.nomadtree.server.proto.ManifestShard;
 import io.nomadtree.server.proto.StoredTransaction;
@@ -15,6 +17,8 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -46,7 +50,7 @@ final class TailPlanner {
   }
 
   ArchivedTail planTail() {
-    List<EpochOrigin> origins = findLaterOrigins();
+    List<EpochOrigin> origins = new ArrayList<>(findLaterOrigins());
     Map<Integer, Long> endsByEpoch = new HashMap<>();
     endsByEpoch.put(
         origins.isEmpty() ? epochs.getFirst().getEpoch() : origins.getLast().getEpoch(),
@@ -68,7 +72,34 @@ final class TailPlanner {
       readIds(blocks, end, last.getTimestamp(), omittedIds::add);
     }
     checkOmitted(omittedIds, logs);
+    addEpochsWithoutRound(logs, origins);
     return new ArchivedTail(cutLog.cut(), logs, origins, findSecret(logs));
+  }
+
+  /**
+   * A restored cluster can lose the root's shard before its first round, while the others upload.
+   */
+  private void addEpochsWithoutRound(List<RestorePlan.EpochLog> logs, List<EpochOrigin> origins) {
+    int parentEpoch = logs.getLast().end().getEpoch();
+    Seals seals = new Seals(reader);
+    for (OptionalInt next = seals.findSuccessor(epochs.getLast().getEpoch());
+        next.isPresent();
+        next = seals.findSuccessor(next.getAsInt())) {
+      Optional<EpochOrigin> origin =
+          reader
+              .awaiter()
+              .await(
+                  ObjectStores.ignoreDamage(Manifests.readHeader(reader.store(), next.getAsInt())))
+              .map(header -> header.getOriginsList().getLast())
+              .filter(last -> last.getParentEpoch() == parentEpoch && last.getIsLatestCut());
+      if (origin.isPresent()) {
+        ArchiveManifest none = ArchiveManifest.newBuilder().setEpoch(next.getAsInt()).build();
+        List<LogScanner.Block> blocks = new ArrayList<>();
+        scanAfterLastRound(none, blocks);
+        logs.add(new RestorePlan.EpochLog(none, Long.MAX_VALUE, blocks));
+        origins.add(origin.get());
+      }
+    }
   }
 
   /** Returns the restores that lead from the cut to the newest epoch that has it. */

@@ -75,6 +75,24 @@ final class RestorePlanScriptTest extends ArchiveRestoreTestBase {
   }
 
   @Test
+  void replaysAnEpochThatHasSegmentsButNoManifest() {
+    TransactionId first = commitAndArchive(rep).getTransaction();
+    Target earlier = createTarget();
+    int epoch = earlier.restore(Cut.Target.LATEST).getEpoch();
+    List<TransactionId> later = commitDependentWork(earlier);
+    earlier
+        .store
+        .getObjects()
+        .keySet()
+        .removeIf(name -> name.matches("epoch-" + epoch + "/(manifests|bases)/.*"));
+    Target target = createTargetAfter(earlier);
+
+    replay(target, Long.MAX_VALUE, /* acceptsLoss= */ false);
+
+    assertThat(listCommittedIds(target)).containsExactly(first, later.getFirst(), later.getLast());
+  }
+
+  @Test
   void keepsTheExclusionOfAnEarlierRestore() {
     Verdict first = commitAndArchive(rep);
     TransactionId mistake = commitAndArchive(rep).getTransaction();
