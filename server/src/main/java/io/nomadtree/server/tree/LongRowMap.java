@@ -47,6 +47,15 @@ final class LongRowMap {
     firstFreeRow = NONE;
   }
 
+  int size() {
+    return size;
+  }
+
+  /** Returns the heap that one row takes, with its buckets. */
+  int getRowBytes() {
+    return rowLength * Long.BYTES + 2 * Integer.BYTES;
+  }
+
   boolean isEmpty() {
     return size == 0;
   }

@@ -26,6 +26,9 @@ public final class TreeCaches {
   /** A busy partition's tail fits in it while its fold runs. */
   private static final long MIN_POOL_BYTES = 8 << 20;
 
+  /** The evaluation of a large transaction needs as much on a small heap as on a large one. */
+  private static final long SMALL_CACHE_BYTES = 64L << 20;
+
   final RowCache partitions;
   final NetChangeCache netChanges;
   final ChangeTail.Memory changeTail;
@@ -96,6 +99,20 @@ public final class TreeCaches {
     return Math.min(
         Long.SIZE - Long.numberOfLeadingZeros(fullSizeCacheBytes / (maxBytes + 1)),
         MAX_TABLE_SIZE_SHIFT);
+  }
+
+  /** Returns the limit of the rows of one tree's {@link DirtyPartitions}, beside the caches. */
+  long getDirtyRowBytesPerTree() {
+    return divideAmongTrees(Math.max(maxBytes / 16, (maxBytes - SMALL_CACHE_BYTES) / 4));
+  }
+
+  /** Returns the limit of the evicted partitions that wait for their heads in one tree. */
+  long getEvictedBytesPerTree() {
+    return divideAmongTrees(maxBytes / 16);
+  }
+
+  private long divideAmongTrees(long byteCount) {
+    return byteCount / Math.max(1, replicaCount.getAsInt());
   }
 
   /** Returns the cache for what the shards store about devices. */

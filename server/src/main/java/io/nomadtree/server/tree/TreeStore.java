@@ -48,7 +48,13 @@ public final class TreeStore {
    * @param clock at least every commit timestamp in {@code store}
    */
   public TreeStore(KeyValueStore store, long clock, TreeCaches caches) {
-    this(store, clock, clock, caches, new DirtyPartitions(), LegacyConverter.readState(store));
+    this(
+        store,
+        clock,
+        clock,
+        caches,
+        new DirtyPartitions(store, caches),
+        LegacyConverter.readState(store));
   }
 
   private TreeStore(
@@ -63,7 +69,7 @@ public final class TreeStore {
     legacyApplier = layout == null ? new LegacyApplier(store) : null;
     needsMigration = layout == null || !layout.getIsConverted();
     batches = new BatchCounter(store);
-    dirtyPartitions.load(store, batches.getStartedNumber(), dirtySince);
+    dirtyPartitions.load(batches.getStartedNumber(), dirtySince);
     changeFilter = new ChangeFilter(store, clock, caches.getTableSizeShift());
     recentChanges = new RecentChanges(batches.getStartedNumber());
     cache =
@@ -137,6 +143,7 @@ public final class TreeStore {
       byte[] firstKey = range.getFirstKey().toByteArray();
       if (KeySpace.DIRTY_MARKERS.contains(firstKey)) {
         dirtyPartitions.removeRange(firstKey, range.getEndKey().toByteArray());
+        batch.onWritten(dirtyPartitions::cacheMoreMarkers);
       }
     }
     if (writes.getPartitionWritesCount()
@@ -151,6 +158,9 @@ public final class TreeStore {
       legacyApplier.apply(writes, batch);
     } else {
       writes.getPartitionUpdatesList().forEach(update -> applyUpdate(update, batchNumber, batch));
+      if (writes.getPartitionUpdatesCount() > 0) {
+        batch.onWritten(dirtyPartitions::cacheMoreMarkers);
+      }
       // A decision of an earlier release can still be finished after the migration.
       List<EncodedWrite> records = new ArrayList<>(writes.getPartitionWritesCount());
       writes.getIndexedPartitionWritesList().forEach(bytes -> records.add(new EncodedWrite(bytes)));
