@@ -10,8 +10,17 @@ import java.util.Deque;
 final class SlabPool {
   static final int SLAB_BYTES = (4 << 20) - RecordArena.ARRAY_HEADER_BYTES;
 
+  /** On a heap with so small a budget, one large evaluation needs the space of the idle arrays. */
+  private static final long SMALL_BUDGET_BYTES = 64 << 20;
+
   private final Deque<byte[]> slabs = new ArrayDeque<>();
+  private final long maxSlabCount;
   private boolean wasUsed;
+
+  /** {@code budgetBytes} is the limit of all write buffers. */
+  SlabPool(long budgetBytes) {
+    maxSlabCount = (budgetBytes - SMALL_BUDGET_BYTES) / SLAB_BYTES;
+  }
 
   /** Returns an array of {@link #SLAB_BYTES} bytes with any content. */
   byte[] take() {
@@ -24,7 +33,9 @@ final class SlabPool {
   }
 
   synchronized void release(byte[] slab) {
-    slabs.add(slab);
+    if (slabs.size() < maxSlabCount) {
+      slabs.add(slab);
+    }
   }
 
   /** Call it periodically. */

@@ -20,7 +20,7 @@ final class WriteBufferBudget implements AutoCloseable {
   private static final long CURSOR_LIFETIME_SECONDS = 5;
 
   private final long maxBytes;
-  private final SlabPool slabs = new SlabPool();
+  private final SlabPool slabs;
   private final Set<BufferedStore> stores = ConcurrentHashMap.newKeySet();
   private final ExecutorService flushers =
       Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("flush-", 1).factory());
@@ -33,6 +33,7 @@ final class WriteBufferBudget implements AutoCloseable {
 
   WriteBufferBudget(long maxBytes) {
     this.maxBytes = maxBytes;
+    slabs = new SlabPool(maxBytes);
     var _ =
         timer.scheduleWithFixedDelay(
             () -> {
