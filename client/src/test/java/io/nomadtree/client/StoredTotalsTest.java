@@ -81,6 +81,7 @@ final class StoredTotalsTest extends DeviceTestBase {
   @ValueSource(
       strings = {
         "UPDATE query_changes SET id = zeroblob(20), parent = zeroblob(20), former_parent = NULL",
+        "DELETE FROM query_changes",
         "DELETE FROM query_changes; INSERT INTO query_changes VALUES (9, x'', x'', NULL, x'')"
       })
   void ignoresASnapshotWhoseLogOfChangesIsDamaged(String damage) throws Exception {

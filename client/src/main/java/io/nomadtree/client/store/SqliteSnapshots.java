@@ -25,11 +25,13 @@ import org.jspecify.annotations.Nullable;
 final class SqliteSnapshots {
   private static final int MAX_SNAPSHOT_COUNT = 8;
 
-  /** The last row of the log is never deleted, so that no number is used twice. */
-  private static final String LAST_CHANGE = "(SELECT coalesce(max(number), 0) FROM query_changes)";
+  /** It is stored outside the log, so it shows if a damaged page has lost the last rows. */
+  private static final String LAST_CHANGE =
+      "(SELECT coalesce(max(seq), 0) FROM sqlite_sequence WHERE name = 'query_changes')";
 
+  /** {@link #LAST_CHANGE} would advance only at the end of the statement that runs a trigger. */
   private static final String MIN_USABLE_CHANGE =
-      LAST_CHANGE + " - " + QueryCache.MAX_CHANGED_ID_COUNT;
+      "(SELECT coalesce(max(number), 0) FROM query_changes) - " + QueryCache.MAX_CHANGED_ID_COUNT;
 
   /** A trigger cannot compute a checksum, so each row of the log has its IDs a second time. */
   private static final String JOINED_IDS =
@@ -50,14 +52,15 @@ final class SqliteSnapshots {
     byte[] content =
         database.queryFirstIntact(
             "SELECT content, last_change FROM query_snapshots WHERE name = ? AND last_change >= "
-                + MIN_USABLE_CHANGE,
+                + MIN_USABLE_CHANGE
+                + " AND last_change + (SELECT count(*) FROM query_changes WHERE number > last_change) = "
+                + LAST_CHANGE,
             row -> Checksums.decodeValue(row.getLong(2), row.getBytes(1)),
             name);
     List<List<NodeId>> changes =
         database.queryIntact(
             "SELECT id, parent, former_parent, copy IS "
                 + JOINED_IDS
-                + " AND number = last_change + row_number() OVER (ORDER BY number)"
                 + " FROM query_snapshots CROSS JOIN query_changes"
                 + " WHERE name = ? AND number > last_change",
             SqliteSnapshots::readIds,
@@ -133,7 +136,7 @@ final class SqliteSnapshots {
         "CREATE TABLE IF NOT EXISTS query_snapshots"
             + " (name TEXT NOT NULL UNIQUE, last_change INTEGER NOT NULL, content BLOB NOT NULL)");
     database.update(
-        "CREATE TABLE IF NOT EXISTS query_changes (number INTEGER PRIMARY KEY,"
+        "CREATE TABLE IF NOT EXISTS query_changes (number INTEGER PRIMARY KEY AUTOINCREMENT,"
             + " id BLOB NOT NULL, parent BLOB NOT NULL, former_parent BLOB, copy BLOB NOT NULL)");
     // An insert can replace a node that had another parent, and then runs no delete trigger.
     createTrigger("INSERT", "NEW", "(SELECT parent FROM nodes WHERE id = NEW.id)");
