@@ -7,6 +7,9 @@ import com.fasterxml.jackson.databind.json.JsonMapper;
 import io.nomadtree.cli.Main;
 import io.nomadtree.server.cluster.LocalCluster;
 import io.nomadtree.server.cluster.LocalClusterOptions;
+import io.nomadtree.simulator.checker.HistoryChecker;
+import io.nomadtree.simulator.checker.HistoryEvent;
+import io.nomadtree.simulator.checker.HistoryFile;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -14,6 +17,7 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -88,8 +92,11 @@ class SimulateCommandTest {
   @Test
   void stormWithLeaderKillPassesTheCheckAndLeavesNoProcess() throws IOException {
     List<ProcessHandle> earlierChildren = ProcessHandle.current().children().toList();
+    Path workDirectory = directory.resolve("work");
 
-    assertThat(simulate(STORM_WORKLOAD)).as(output::toString).isZero();
+    assertThat(simulate(STORM_WORKLOAD, "--work-dir=" + workDirectory))
+        .as(output::toString)
+        .isZero();
 
     JsonNode report = readReport();
     assertThat(report.get("violationCount").asInt(-1)).isZero();
@@ -114,6 +121,21 @@ class SimulateCommandTest {
                 "/check/counts/replicas"))
         .allSatisfy(key -> assertThat(report.at(key).asDouble()).as(key).isPositive());
     assertThat(ProcessHandle.current().children()).isSubsetOf(earlierChildren);
+    assertAuditReadsEveryNode(workDirectory);
+  }
+
+  private static void assertAuditReadsEveryNode(Path workDirectory) throws IOException {
+    List<HistoryEvent> events = new ArrayList<>();
+    for (String name : List.of("coordinator", "devices-0", "devices-1")) {
+      HistoryFile.readEvents(workDirectory.resolve(name + ".history"), events::add);
+    }
+    assertThat(HistoryChecker.listUnreadNodes(events)).isEmpty();
+
+    String territory = "/territories/territory-7";
+    events.removeIf(event -> event.getRead().getRequest().getPath().equals(territory));
+    assertThat(HistoryChecker.listUnreadNodes(events))
+        .isNotEmpty()
+        .allMatch(path -> path.startsWith(territory));
   }
 
   @Test

@@ -38,6 +38,18 @@ public final class HistoryChecker {
     return readFiles(files, _ -> {}).runChecks(List.of());
   }
 
+  /**
+   * Returns the paths of the nodes that are live after the last commit in {@code events}, and that
+   * no snapshot read at or after that commit covers. It needs the model of the whole tree.
+   */
+  public static List<String> listUnreadNodes(List<HistoryEvent> events) {
+    HistoryChecker checker = new HistoryChecker();
+    events.forEach(checker.createCollector());
+    Replay replay = new Replay(checker.loadLastEpoch(), new Findings());
+    replay.run(List.of());
+    return replay.listUnreadNodes();
+  }
+
   /** Returns a checker with the events of {@code files}, which it also passes to the listener. */
   static HistoryChecker readFiles(List<Path> files, Consumer<HistoryEvent> listener)
       throws IOException {

@@ -1,6 +1,8 @@
 package io.nomadtree.simulator.checker;
 
+import com.google.protobuf.ByteString;
 import io.nomadtree.protocol.CommittedOperation;
+import io.nomadtree.protocol.ReadRequest;
 import io.nomadtree.protocol.Resolution;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.simulator.checker.Findings.Counter;
@@ -10,6 +12,7 @@ import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +25,7 @@ final class Replay {
   private final HistoryIndex history;
   private final Findings findings;
   private final ModelTree tree = new ModelTree();
+  private long lastCommitTimestamp;
 
   Replay(HistoryIndex history, Findings findings) {
     this.history = history;
@@ -36,6 +40,7 @@ final class Replay {
     Set<TransactionEntry> foreignEntries = new HashSet<>(foreignCommits);
     List<TransactionEntry> commits =
         entries.stream().filter(TransactionEntry::isCommitted).toList();
+    lastCommitTimestamp = commits.isEmpty() ? 0 : commits.getLast().getTimestamp();
     VerdictChecker verdictChecker =
         new VerdictChecker(
             history,
@@ -49,11 +54,7 @@ final class Replay {
     FreshnessChecker freshness = new FreshnessChecker(commits, findings);
     ObservationChecker observationChecker =
         new ObservationChecker(
-            tree,
-            history.getErasures(),
-            freshness,
-            findings,
-            commits.isEmpty() ? 0 : commits.getLast().getTimestamp());
+            tree, history.getErasures(), freshness, findings, lastCommitTimestamp);
     Deque<Observation> observations =
         history.getObservations().stream()
             .sorted(Comparator.comparingLong(Observation::timestamp))
@@ -103,6 +104,25 @@ final class Replay {
           entry -> serverRetries.checkStillWaiting(entry, entries.getLast().getTimestamp()));
     }
     history.getResolutions().forEach(this::checkResolution);
+  }
+
+  /** See {@link HistoryChecker#listUnreadNodes}. Call it after {@link #run}. */
+  List<String> listUnreadNodes() {
+    Set<ByteString> readIds = new HashSet<>();
+    for (Observation observation : history.getObservations()) {
+      if (observation instanceof Observation.Read read && read.timestamp() >= lastCommitTimestamp) {
+        Selection.ofRead(tree, read.event().getRequest())
+            .listNodes()
+            .forEach(node -> readIds.add(node.getId()));
+      }
+    }
+    return Selection.ofRead(tree, ReadRequest.newBuilder().setPath("/").build())
+        .listNodes()
+        .stream()
+        .filter(node -> !readIds.contains(node.getId()))
+        .map(node -> Objects.requireNonNull(tree.findNode(node.getId())).getPath())
+        .map(path -> "/" + String.join("/", path))
+        .toList();
   }
 
   /** Returns the transactions that have a position in commit order, in that order. */
