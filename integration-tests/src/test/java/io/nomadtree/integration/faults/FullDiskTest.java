@@ -11,6 +11,7 @@ import io.nomadtree.server.storage.DiskFaults;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -26,10 +27,7 @@ final class FullDiskTest extends FaultTestBase {
     }
     DeviceLoad load = startLoad();
 
-    for (int nodeId : fullNodeIds) {
-      fillFileSystem(getFillerFile(nodeId));
-    }
-    waitUntil("a node with a full disk stops", () -> !cluster.getStatus().isHealthy());
+    fillDisksUntilExit(fullNodeIds);
     if (fullNodeCount == 1) {
       load.awaitProgress();
     } else {
@@ -42,12 +40,6 @@ final class FullDiskTest extends FaultTestBase {
       Files.delete(getFillerFile(nodeId));
       assertThat(cluster.getDataDirectory(nodeId).resolve("quarantine")).doesNotExist();
     }
-    assertThat(fullNodeIds)
-        .anySatisfy(
-            nodeId ->
-                assertThat(cluster.getLogFile(nodeId))
-                    .content()
-                    .contains("No space left on device"));
     cluster.startMissingNodes();
     awaitPreferredLeaders();
     load.awaitProgress();
@@ -57,18 +49,38 @@ final class FullDiskTest extends FaultTestBase {
     cluster.killNode(nodeId);
     Files.delete(cluster.getLogFile(nodeId));
     restartOnFullDisk(nodeId);
-    waitUntil(
-        "the restarted node stops",
-        () -> {
-          fillFileSystem(getFillerFile(nodeId));
-          return !cluster.isRunning(nodeId);
-        });
-    assertThat(cluster.getLogFile(nodeId)).content().contains("No space left on device");
+    fillDisksUntilExit(List.of(nodeId));
     assertThat(cluster.getDataDirectory(nodeId).resolve("quarantine")).doesNotExist();
     Files.delete(getFillerFile(nodeId));
     cluster.startNode(nodeId);
     awaitPreferredLeaders();
     load.awaitProgress();
+  }
+
+  /** A node can free space by itself. One that is left without a majority writes nothing. */
+  private void fillDisksUntilExit(List<Integer> nodeIds) throws Exception {
+    waitUntil(
+        "most of the nodes " + nodeIds + " exit",
+        () -> {
+          nodeIds.forEach(nodeId -> fillFileSystem(getFillerFile(nodeId)));
+          return listExitedNodes(nodeIds).size() > nodeIds.size() / 2;
+        });
+    assertThat(listExitedNodes(nodeIds))
+        .allSatisfy(
+            nodeId ->
+                assertThat(cluster.getLogFile(nodeId))
+                    .content()
+                    .contains("No space left on device"));
+  }
+
+  private List<Integer> listExitedNodes(List<Integer> nodeIds) throws IOException {
+    List<Integer> exitedIds = new ArrayList<>();
+    for (int nodeId : nodeIds) {
+      if (!cluster.isRunning(nodeId)) {
+        exitedIds.add(nodeId);
+      }
+    }
+    return exitedIds;
   }
 
   /** Does what a service manager does. The node must not mistake the error for corruption. */

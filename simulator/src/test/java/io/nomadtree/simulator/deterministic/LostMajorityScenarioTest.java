@@ -11,6 +11,7 @@ import io.nomadtree.protocol.FindTransactionsRequest;
 import io.nomadtree.protocol.SplitShardRequest;
 import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.protocol.TransactionRecord;
+import io.nomadtree.protocol.VerdictStatus;
 import io.nomadtree.server.archive.ArchiveSettings;
 import io.nomadtree.server.auth.Principal;
 import io.nomadtree.server.proto.ClusterChange;
@@ -26,6 +27,7 @@ import io.nomadtree.server.simulation.Simulation;
 import io.nomadtree.server.sync.NodeCore;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -74,6 +76,7 @@ class LostMajorityScenarioTest {
     void run() {
       populateTree();
       int lossCount = 1 + random.nextInt(2);
+      Set<TransactionId> earlierWaitingIds = new HashSet<>();
       for (int lossIndex = 0; lossIndex < lossCount; lossIndex++) {
         runLoadWithFaults();
         loseMajority();
@@ -87,13 +90,22 @@ class LostMajorityScenarioTest {
         List<TransactionId> finalIds = new ArrayList<>(readWholeOrders());
         for (TransactionRecord entry : listInbox()) {
           // Work that had waited after one restore needs a person if the next one loses its retry.
-          assertThat(lossIndex).as("earlier losses before %s", entry.getVerdict()).isPositive();
+          assertThat(earlierWaitingIds)
+              .as("%s", entry.getVerdict())
+              .contains(entry.getTransaction().getId());
           assertThat(entry.getVerdict().getError().getCode())
               .isEqualTo(ErrorCode.FAILED_BEFORE_RESTORE);
           assertThat(entry.getVerdict().hasClaim()).isTrue();
           finalIds.add(entry.getTransaction().getId());
         }
         assertThat(finalIds).containsExactlyInAnyOrderElementsOf(orderIds);
+        earlierWaitingIds.addAll(waitingIds);
+        orderIds.stream()
+            .filter(
+                id ->
+                    authorsById.get(id).getDevice().findVerdict(id).getStatus()
+                        != VerdictStatus.COMMITTED)
+            .forEach(earlierWaitingIds::add);
       }
     }
 

@@ -21,10 +21,14 @@ class RoundTripScriptTest extends ScriptedTestBase {
   private static final int ROUND_TRIP_MILLIS = 80;
   private static final int SALE_INTERVAL_MILLIS = 40;
 
-  /** The download waits for those other sales of the product that can commit below it. */
+  /**
+   * The download waits for those other sales of the product that can commit below it. That delays a
+   * third of the syncs by a round trip, and in series, so their median needs more samples.
+   */
   @ParameterizedTest
-  @CsvSource({"0, false", "12, false", "0, true"})
-  void usualSyncTakesThreeRoundTrips(int sellerCount, boolean readsShardOutsideCommit) {
+  @CsvSource({"0, false, 101", "12, false, 301", "0, true, 101"})
+  void usualSyncTakesThreeRoundTrips(
+      int sellerCount, boolean readsShardOutsideCommit, int sampleCount) {
     NodeId account = insertOnShard(2, insertOnShard(2, west));
     NodeId product = insertOnShard(3, insertOnShard(3, west));
     if (readsShardOutsideCommit) {
@@ -59,7 +63,7 @@ class RoundTripScriptTest extends ScriptedTestBase {
     simulation.getNetwork().setMinLatencyMillis(ROUND_TRIP_MILLIS / 2);
 
     List<Long> durations = new ArrayList<>();
-    while (durations.size() < 101) {
+    while (durations.size() < sampleCount) {
       queue(
           tx -> {
             tx.insert(account, "", Map.of());
