@@ -41,7 +41,7 @@ Models that tested release 0.4.0 wrote 39 scripts against erasures. They have si
 | 2 | **No log entry costs more than its size.** The leader computes each step of a rewrite on a bulk thread, and logs the changed keys. Between two steps every read is right. A shard stores its progress, and one erasure's failure is its own | `PartitionRewriter`, `Sweeper`, `ErasureErrors` |
 | 3 | **Redaction removes an operand, and nothing else.** An erased operation keeps its kind, node and field. It is authorized and forwarded like the original, writes nothing, and consents to nothing. An erased guard is false. A name that a grant has still matches that grant | `TransactionRedactor`, `FieldGuards`, `Replayer`, `GrantedNames` |
 | 4 | **The feed reads what a commit wrote.** It never decides anything again on a history that an erasure can have changed | `CommittedMerges` |
-| 5 | **A value is as old as its origin.** A transaction that copies values, as a retry or a revert does, is late work if their source precedes the erasure, whatever its own base. That holds for the node after forwarding, and after the erasure has closed | `UploadFilter` and `WorkOrigins`, for retries. Closed erasures are open work |
+| 5 | **A value is as old as its origin.** A transaction that copies values, as a retry or a revert does, is late work if their source precedes the erasure, whatever its own base. That holds for the node after forwarding, and after the erasure has closed | `UploadFilter` and `WorkOrigins`, for retries and for work below a closed erasure |
 | 6 | **`erased` is proved.** Every copy that the product itself makes has a link to its source, and the search follows each kind of link. What it cannot follow or delete stays pending, or is listed | `MergedPairs` and `WorkOrigins`, in part |
 
 Rule 6 adds kinds of links, and rule 1 filters whatever they find. So a new link cannot reach a live node. Rule 3 gives rule 5 one thing to do at the commit: treat the operation as erased.

@@ -12,8 +12,10 @@ import io.nomadtree.server.shard.Epochs;
 import io.nomadtree.server.shard.Leadership;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -47,6 +49,9 @@ final class Eraser {
 
   /** Requests that the next pass stores. Only a pass changes an erasure. */
   private final Set<Long> expiringIds = new HashSet<>();
+
+  /** By erasure, the timestamp of late work that no sweep has passed yet. */
+  private final Map<Long, Long> uncheckedTimestampsById = new HashMap<>();
 
   private Scheduler.@Nullable Timer timer;
   private boolean isRunning;
@@ -111,6 +116,12 @@ final class Eraser {
     requestPass();
   }
 
+  /** Opens {@code erasure} again, unless its last check has covered {@code timestamp}. */
+  void requireCheck(StoredErasure erasure, long timestamp) {
+    uncheckedTimestampsById.merge(erasure.getId(), timestamp, Math::max);
+    requestPass();
+  }
+
   /** Returns whether the restored shards can open, because they return no erased value. */
   boolean applyAfterRestore(long backupTimestamp) {
     restoredBackup = Math.max(backupTimestamp, 1);
@@ -128,7 +139,8 @@ final class Eraser {
       timer.cancel();
     }
     boolean hasWork =
-        !registry.listErasures(each -> isOpen(each) || isFromOtherEpoch(each)).isEmpty();
+        !uncheckedTimestampsById.isEmpty()
+            || !registry.listErasures(each -> isOpen(each) || isFromOtherEpoch(each)).isEmpty();
     timer = hasWork ? leadership.schedule(this::runPass, delayMillis) : null;
   }
 
@@ -149,6 +161,7 @@ final class Eraser {
               this::pollSweep,
               attachments::poll,
               this::pollPurge,
+              this::reopenErasures,
               this::completeErasures));
     } else if (restoredBackup != 0) {
       steps.addAll(List.of(this::enterEpoch, this::installErasures, this::pollSweep));
@@ -321,6 +334,28 @@ final class Eraser {
                           erasure, progress -> progress.setPurgedAt(current.getMark())));
             },
             leadership);
+  }
+
+  /** Another expiry of the archive needs another request. */
+  private CompletableFuture<?> reopenErasures() {
+    uncheckedTimestampsById
+        .entrySet()
+        .removeIf(
+            entry ->
+                registry.getErasure(entry.getKey()).getProgress().getSweptThrough()
+                    >= entry.getValue());
+    return registry.runInOrder(
+        registry.listErasures(
+            each ->
+                each.getProgress().getIsClosed()
+                    && uncheckedTimestampsById.containsKey(each.getId())),
+        erasure -> {
+          isRequested = true;
+          expiringIds.remove(erasure.getId());
+          return registry.updateProgress(
+              erasure,
+              progress -> progress.clearIsClosed().clearCompletedAt().clearExpiresArchive());
+        });
   }
 
   private CompletableFuture<?> completeErasures() {

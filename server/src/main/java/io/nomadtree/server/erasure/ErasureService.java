@@ -21,11 +21,13 @@ import io.nomadtree.server.proto.NodeInspection;
 import io.nomadtree.server.proto.ShardEntry;
 import io.nomadtree.server.proto.StoredErasure;
 import io.nomadtree.server.proto.StoredTransaction;
+import io.nomadtree.server.proto.SweepResult;
 import io.nomadtree.server.proto.UploadRequest;
 import io.nomadtree.server.proto.UploadResponse;
 import io.nomadtree.server.redaction.Redaction;
 import io.nomadtree.server.retention.PartitionMaintainer;
 import io.nomadtree.server.retention.Pruner;
+import io.nomadtree.server.rpc.ClusterVersion;
 import io.nomadtree.server.rpc.Futures;
 import io.nomadtree.server.rpc.ShardRouter;
 import io.nomadtree.server.shard.GrantedNames;
@@ -48,6 +50,7 @@ import org.jspecify.annotations.Nullable;
 public final class ErasureService {
   private static final int MAX_LISTED_COUNT = 200;
   private static final int MAX_LISTED_STORE_COUNT = 100;
+  private static final long REPORT_RETRY_MILLIS = 10_000;
   private static final long RESTORE_POLL_MILLIS = 200;
 
   /**
@@ -138,11 +141,28 @@ public final class ErasureService {
       return coordinator.apply(request);
     }
     CompletableFuture<UploadResponse> response = coordinator.apply(filter.redactUpload(request));
+    var _ = response.thenAccept(decided -> reportKeptWork(request, decided));
     return request.getErasures().getRecordsCount() == 0
         ? response.thenApply(decided -> filter.addNotice(request, decided))
         : response.thenApplyAsync(
             decided -> filter.addNotice(request, decided),
             leadership.getEnvironment().getBulkPool());
+  }
+
+  /** A retired store can return after the last check. Its sync does not wait for the root. */
+  private void reportKeptWork(UploadRequest request, UploadResponse response) {
+    if (node.router().getClusterVersion().isActive(ClusterVersion.RELEASE_0_5)) {
+      filter.listKeptWork(request, response).forEach(this::sendKeptWork);
+    }
+  }
+
+  private void sendKeptWork(SweepResult work) {
+    Futures.onComplete(
+        new ErasureCalls(node.router())
+            .callRoot(ErasureRequest.newBuilder().setReportKeptWork(work)),
+        leadership,
+        _ -> {},
+        _ -> leadership.schedule(() -> sendKeptWork(work), REPORT_RETRY_MILLIS));
   }
 
   public CompletableFuture<ErasureResponse> handleRequest(ErasureRequest request) {
@@ -205,6 +225,11 @@ public final class ErasureService {
       case RETAIN_GRANTED_NAMES ->
           retainGrantedNames(request.getRetainGrantedNames().getNamesList())
               .thenApply(_ -> response);
+      case REPORT_KEPT_WORK -> {
+        SweepResult work = request.getReportKeptWork();
+        getEraser().requireCheck(registry.getErasure(work.getErasureId()), work.getFirstKept());
+        yield CompletableFuture.completedFuture(response);
+      }
       case PREPARE_PURGE ->
           purgePreparer.preparePurge(request.getPreparePurge()).thenApply(response::setIsDone);
       case LIST_DEVICES ->

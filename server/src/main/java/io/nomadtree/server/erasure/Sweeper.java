@@ -114,6 +114,7 @@ final class Sweeper {
                           redactions.subList(progress.getErasureIndex(), redactions.size()),
                           this::rewriteTree),
                   leadership)
+              .thenComposeAsync(_ -> deleteCheckpoints(), leadership)
               .thenRun(cacheCleaner);
     }
     return steps.thenApply(_ -> redactor.listResults());
@@ -208,6 +209,17 @@ final class Sweeper {
     return appendWrites(
         new GrantedNames(leadership.getState().getStore())
             .createDeletes(node -> redactions.stream().anyMatch(each -> each.erasesName(node))));
+  }
+
+  /** A follower can have kept one of release 0.3.0 that the leader's conversion never saw. */
+  private CompletableFuture<Void> deleteCheckpoints() {
+    ShardWrites.Builder writes = ShardWrites.newBuilder();
+    writes
+        .addDeletedRangesBuilder()
+        .setFirstKey(ByteString.copyFrom(KeySpace.CHECKPOINTS.getPrefix()))
+        .setEndKey(
+            ByteString.copyFrom(new byte[] {(byte) (KeySpace.CHECKPOINTS.getPrefixByte() + 1)}));
+    return appendWrites(writes);
   }
 
   /** A forced rejoin of an earlier release can have left names there. */

@@ -11,6 +11,7 @@ import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.Verdict;
 import io.nomadtree.server.proto.DeviceRecord;
 import io.nomadtree.server.proto.StoredErasure;
+import io.nomadtree.server.proto.SweepResult;
 import io.nomadtree.server.proto.UploadRequest;
 import io.nomadtree.server.proto.UploadResponse;
 import io.nomadtree.server.redaction.Redaction;
@@ -19,11 +20,15 @@ import io.nomadtree.server.rpc.ClusterVersion;
 import io.nomadtree.server.rpc.ShardRouter;
 import io.nomadtree.server.shard.ShardState;
 import io.nomadtree.server.shard.TransactionStore;
+import io.nomadtree.server.storage.Messages;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.SequencedCollection;
 import java.util.Set;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Redacts the transactions that arrive at a home shard, and tells their store of erasures. */
@@ -126,6 +131,36 @@ record UploadFilter(ErasureRegistry registry, ShardState state, ShardRouter rout
       }
     }
     return new Head(base, beginsWithResolve);
+  }
+
+  /** Returns the erasures below whose nodes {@code response} has failed work with values. */
+  Collection<SweepResult> listKeptWork(UploadRequest request, UploadResponse response) {
+    Map<Long, SweepResult> resultsById = new TreeMap<>();
+    List<Verdict> verdicts = response.getBatch().getVerdictsList();
+    for (int index = 0;
+        index < Math.min(verdicts.size(), request.getTransactionsCount());
+        index++) {
+      Verdict verdict = verdicts.get(index);
+      if (request.hasTrial() || !TransactionRedactor.isFailure(verdict)) {
+        continue;
+      }
+      ByteString bytes = request.getTransactions(index);
+      for (StoredErasure erasure :
+          registry.listCandidates(bytes, each -> each.getFieldsCount() == 0)) {
+        Transaction transaction = Messages.parse(Transaction.parser(), bytes);
+        if (transaction.getBase() < erasure.getTimestamp()
+            && new TransactionRedactor(registry.loadRedaction(erasure), transaction, verdict)
+                .hasDescendantValues()) {
+          resultsById.put(
+              erasure.getId(),
+              SweepResult.newBuilder()
+                  .setErasureId(erasure.getId())
+                  .setFirstKept(verdict.getTimestamp())
+                  .build());
+        }
+      }
+    }
+    return resultsById.values();
   }
 
   /** Adds the notice for the store that has sent {@code request}, if it lacks an erasure. */

@@ -23,6 +23,7 @@ import io.nomadtree.server.redaction.Redaction;
 import io.nomadtree.server.storage.KeySpace;
 import io.nomadtree.server.storage.KeyValueStore;
 import io.nomadtree.server.storage.Messages;
+import io.nomadtree.server.storage.RangeCursor;
 import io.nomadtree.server.storage.WriteBatch;
 import io.nomadtree.server.tree.TreeCaches;
 import io.nomadtree.server.tree.TreeStore;
@@ -251,7 +252,7 @@ public final class ShardState {
 
   private void applyWrites(ShardWrites writes, WriteBatch batch) {
     for (DeletedRange range : writes.getDeletedRangesList()) {
-      store.deleteRange(range.getFirstKey().toByteArray(), range.getEndKey().toByteArray());
+      deleteRange(range.getFirstKey().toByteArray(), range.getEndKey().toByteArray());
     }
     if (writes.hasLayoutState()) {
       batch.put(KeySpace.LAYOUT.getPrefix(), writes.getLayoutState().toByteString());
@@ -286,6 +287,17 @@ public final class ShardState {
       tokenEndings.recordDelete(key);
     }
     homeCache.recordWrites(batch, firstIndex);
+  }
+
+  /** A deletion flushes the store, so it skips an empty range. */
+  private void deleteRange(byte[] firstKey, byte[] endKey) {
+    try (RangeCursor cursor = new RangeCursor(store)) {
+      cursor.seek(firstKey);
+      if (!cursor.isBefore(endKey)) {
+        return;
+      }
+    }
+    store.deleteRange(firstKey, endKey);
   }
 
   private void installRules(ByteString stored) {

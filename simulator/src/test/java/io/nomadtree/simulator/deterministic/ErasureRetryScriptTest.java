@@ -10,6 +10,7 @@ import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.protocol.VerdictStatus;
 import io.nomadtree.server.proto.ErasureDocument;
 import io.nomadtree.server.proto.StoredErasure;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
@@ -97,6 +98,33 @@ class ErasureRetryScriptTest extends ErasureTestBase {
 
     dismiss(visit);
 
+    complete(erasure);
+    assertThat(listCopies(store, NOTE)).isEmpty();
+  }
+
+  @Test
+  void opensACompleteErasureAgainForWorkThatArrivesBelowIt() {
+    // No erasure waits for the copy of a store.
+    SimulatedDevice late = fleet.addClone(rep);
+    TransactionId visit =
+        late.getDevice().transact(tx -> tx.insert(customer, "visit", Map.of("text", NOTE))).id();
+    StoredErasure erasure = operator.awaitRewrite(operator.erase(customer));
+    operator.awaitProgress(
+        erasure,
+        progress -> progress.getCompletedAt() != 0,
+        () -> {
+          operator.expireArchive(erasure);
+          fleet.drain(List.of(office, rep));
+        });
+    sync(late);
+
+    StoredErasure reopened =
+        operator.awaitProgress(
+            erasure, progress -> progress.getKeptWorkList().contains(visit), () -> {});
+
+    assertThat(reopened.getProgress().getCompletedAt()).isZero();
+    assertThat(reopened.getProgress().getExpiresArchive()).isFalse();
+    dismiss(visit);
     complete(erasure);
     assertThat(listCopies(store, NOTE)).isEmpty();
   }
