@@ -127,4 +127,6 @@ Not measured: a sync whose base is below an erasure, a device's rewrite, and a c
   [The records are now encrypted](browser-erasure.md) under a key that the purge replaces. Other browsers were not searched.
 - A standby cluster keeps the values until it is promoted or replaced. The report only says so.
 - `diff` shows no mark for an erased value.
-- Attachments are not built. Their objects will need a step here, and must survive a restore into another archive location.
+- Rule 6 still lacks these links: a dismissal's business key, the first attempt of a redirected retry, merges of releases before 0.3.0, and a bucket's old versions. A restore to an earlier cut forgets pending stores, and opens the erased subtree again.
+  Repeating the delete there is no fix, because at the cut the subtree can hold accounts that were moved out later.
+- No seeded test yet gives each value an owner, and searches all files independently of the member search.
