@@ -26,11 +26,14 @@ A replica whose share falls, as after a split, frees the excess only once it has
 **That was not enough for the test.** Its caches filled up during the deletes, and a full collection still left about 200 MB. In a heap dump, the dirty rows had 5 MB, and the largest owner was the `SlabPool`, with 32 MB of idle arrays.
 The pool now keeps only as many bytes as the write buffers' budget has above 64 MiB: 384 MiB by default, and none in the test.
 
-| `ConcurrentEvaluationTest`, one run each at a load average of 40 to 50 on 32 cores | Time, s | Full collections | Pauses, s | Heap after a full collection during the deletes, MB |
+| `ConcurrentEvaluationTest`, one run each on 32 cores, at a load average of about 35 to 60 | Time, s | Full collections | Pauses, s | Heap after a full collection during the deletes, MB |
 |---|---|---|---|---|
+| Before: **it timed out** | 303 | 361 | 140 | 193 to 227 |
 | The bounded rows | 261 | 274 | 95 | 184 to 201 |
 | Also without idle arrays | 233 | 129 | 61 | 152 to 169 |
+| The same on later code, at a load average of up to 220: **it timed out** | 321 | 136 | 94 | 150 to 177 |
 
-The deletes are still slow on that heap: they run one at a time, and collections take a third of their time. The rest of the heap is caches and write buffers within their budgets, whose sum no account limits.
+**So the test can still fail on a starved machine.** Its 24 deletes run one at a time and must all end within a sync's 3 minutes, and collections take a third of their time.
+In a profile with the bounded rows, about half of the node's work was the evaluation of the deletes, and half of that the comparison of their hashes. The rest of the heap is caches and write buffers within their budgets, whose sum no account limits.
 
 **Test.** `DirtyPartitionsTest` and `SlabPoolTest`. The simulation's small caches also exceed the limit.
