@@ -7,7 +7,9 @@
 - **Fix:** the tree's readers return an iterator, call an action or take a limit, and a participant counts each child, reference and field name before it reads the next.
   A query carries a `ListSelection`. The hash selects no references. The guard of references selects the newest 1,024, and 64 times as many while none refuses, so its verdict is the same as with all of them.
   The guards of recovered work select the presence marks and the changed children. A node of 0.4.0 ignores the selection and sends a superset, and its own queries select everything.
+- **Failed attempt:** the first fix counted children only by their encoded size. A device's delete of a node with 1.2 million `spread` children then still cost a node of 1 GiB its leadership, and got no verdict,
+  because each listed child becomes a lock and a query. An attempt now takes at most 200,000 of those, which is more than the effects of a delete allow.
 - **Rejected:** counting the references only. The delete would have become `invalid`, or reported unobserved data falsely.
 - **Cost:** a further round if over 2,048 references lie above the base and the newest are out of date. The lists of one attempt are limited to 48 MiB, where they shared the 120 MiB of all facts or were not counted.
   A node of 0.4.0 that leads or coordinates still has the bug.
-- **Test:** `ManyReferencesScriptTest`, `FactReaderTest`, `EdgeReaderTest`. No test bounds the heap of the erasure's and the revert's readers.
+- **Test:** `ManyReferencesScriptTest`, `FactReaderTest`, `WorkingTreeTest`, `EdgeReaderTest`. No test bounds the heap of the erasure's and the revert's readers.

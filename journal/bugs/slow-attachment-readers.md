@@ -6,5 +6,5 @@
 - **Fix:** the route reserves one part before it reads anything, as a download's buffer. Both download routes also count toward a quarter of the request memory (`AttachmentBuffers`), in which stalled readers are evicted.
   Any subject can fill half of that, so fast parallel downloads pass on a quiet node. The rest is for subjects that hold at most an eighth. A part now ends with a stored part, so it keeps no further bytes alive.
 - **Rejected:** smaller parts, because each read fetches and decrypts a whole stored part. Waiting for a share, because a slow reader holds it for minutes.
-- **Cost:** a default node serves 21 to 32 slow readers of parts of 4 MiB at a time, by the size of the heap's regions, and answers `OVERLOADED` to further ones. About nine subjects together can fill that.
+- **Cost:** a default node serves 16 slow readers of files above 4 MiB at a time, because such a part takes a heap region of 8 MB, or 33 of a 4 MB photo. Further ones get `OVERLOADED`. Five subjects together can fill that.
 - **Test:** `AttachmentTest.slowReadersOfOneSubjectStopNoOtherRequest`, and two tests of `AdmissionTest`.

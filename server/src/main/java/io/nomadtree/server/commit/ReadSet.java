@@ -75,6 +75,9 @@ final class ReadSet {
   /** Of the children and references among them. */
   long listByteCount;
 
+  /** The nodes that {@link WorkingTree#requireHistories} has asked for. */
+  int listedNodeCount;
+
   long horizon;
 
   /** Those that {@link Planner} has derived the locks on fields from. */

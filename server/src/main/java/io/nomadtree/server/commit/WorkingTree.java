@@ -259,6 +259,9 @@ final class WorkingTree implements TreeFacts {
         node -> {
           NodeHistory history = peekHistory(node);
           if (history == null) {
+            if (!getNode(node).isQueried) {
+              CommitLimit.LISTED_NODES.checkSize(++facts.listedNodeCount);
+            }
             requestHistory(node, Lock.EXCLUSIVE);
             throw new MissingFact();
           }

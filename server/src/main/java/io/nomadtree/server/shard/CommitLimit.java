@@ -14,6 +14,9 @@ public enum CommitLimit {
   /** Of all rounds and shards. Their entries are objects, of about five times this size. */
   LISTS("bytes of listed children, references and field names", 48 << 20),
 
+  /** Of all rounds. Each takes a lock and about 1 KiB. The effects of a delete allow fewer. */
+  LISTED_NODES("locks on listed children", 200_000),
+
   /** Of one answer. */
   TEXTS("bytes of stored texts to copy, hash or order", 48 << 20),
 

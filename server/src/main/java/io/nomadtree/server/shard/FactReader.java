@@ -375,6 +375,7 @@ final class FactReader {
     NodeId parent = NodeId.of(query.getNode());
     ChildrenFact.Builder fact = ChildrenFact.newBuilder();
     boolean includesLiveChildren = ListSelection.decode(query).includesLiveChildren();
+    long historyBytes = 0;
     Iterator<Edge> edges = reader.getEdges().iterateWithFormer(parent, query.getSince());
     while (edges.hasNext()) {
       Edge edge = edges.next();
@@ -387,6 +388,8 @@ final class FactReader {
         countListBytes(CHILD_BYTES);
         if (edge.child().placementKey() == parent.placementKey()) {
           reader.collectAncestry(edge.child(), histories);
+          historyBytes += PackedHistories.ESTIMATED_BYTES;
+          CommitLimit.LISTS.checkSize(listBytes + historyBytes);
         }
       }
     }
