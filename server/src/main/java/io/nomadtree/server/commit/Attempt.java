@@ -3,6 +3,7 @@ package io.nomadtree.server.commit;
 import com.google.protobuf.ByteString;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.NomadtreeException;
+import io.nomadtree.core.Timestamps;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.server.auth.Grants;
 import io.nomadtree.server.proto.AttemptKey;
@@ -51,7 +52,8 @@ final class Attempt {
   /** Outlasts a usual holder, and is also how long a deadlock between shards lasts. */
   private static final int SHORT_LOCK_TIMEOUT_MILLIS = 50;
 
-  private static final int ORDERED_LOCK_TIMEOUT_MILLIS = 1000;
+  private static final int MIN_ORDERED_LOCK_TIMEOUT_MILLIS = 2000;
+  private static final int MAX_ORDERED_LOCK_TIMEOUT_MILLIS = 20_000;
 
   /** Of the answers to all rounds that ask for optional facts. */
   private static final int MAX_OPTIONAL_FACT_BYTES = 16 << 20;
@@ -117,6 +119,10 @@ final class Attempt {
   private final AttemptKey key;
   private final Upload upload;
   private final AttemptPlan.Mode mode;
+
+  /** From {@link UploadPriorities}. */
+  private final long priority;
+
   private final LockBudget budget = new LockBudget();
   private final Leadership leadership;
   private final Participant homeParticipant;
@@ -143,6 +149,7 @@ final class Attempt {
   /** The first of the timestamps that it can still commit at, or LATEST. For the scheduler. */
   private long firstTimestamp = NodeHistory.LATEST;
 
+  private int roundCount;
   private long optionalFactBytes;
   private long chainHeapBytes;
 
@@ -150,6 +157,7 @@ final class Attempt {
       AttemptKey key,
       Upload upload,
       AttemptPlan.Mode mode,
+      long priority,
       Leadership leadership,
       Participant homeParticipant,
       ShardRouter router,
@@ -159,6 +167,7 @@ final class Attempt {
     this.key = key;
     this.upload = upload;
     this.mode = mode;
+    this.priority = priority;
     this.leadership = leadership;
     this.homeParticipant = homeParticipant;
     this.router = router;
@@ -235,6 +244,11 @@ final class Attempt {
         && upload.context().blockedShardIds().add(blocked.shardId);
   }
 
+  /** Returns whether an evaluation has asked for more than the first round had. */
+  boolean hasLaterRound() {
+    return roundCount > 1;
+  }
+
   boolean usesOptionalFacts() {
     return facts.usesOptionalFacts;
   }
@@ -246,6 +260,8 @@ final class Attempt {
 
   private Supplier<CompletableFuture<?>> createRound(
       ReadRequests needs, boolean needsParents, boolean isOrdered) {
+    roundCount++;
+    int lockTimeoutMillis = isOrdered ? computeOrderedTimeoutMillis() : SHORT_LOCK_TIMEOUT_MILLIS;
     Map<Integer, PrepareRequest> requests = new TreeMap<>();
     shardRounds = needs.encodeByShard(shardMap, mode == AttemptPlan.Mode.REHEARSAL);
     for (Map.Entry<Integer, ShardRound> round : shardRounds.entrySet()) {
@@ -266,13 +282,24 @@ final class Attempt {
               .setRound(roundsByShard.merge(shardId, locks.isEmpty() ? 0 : 1, Integer::sum))
               .setLocks(locks)
               .setDeclaresAllWrites(true)
-              .setLockTimeoutMillis(
-                  isOrdered ? ORDERED_LOCK_TIMEOUT_MILLIS : SHORT_LOCK_TIMEOUT_MILLIS)
+              .setPriority(priority)
+              .setLockTimeoutMillis(lockTimeoutMillis)
               .setQuery(round.getValue().buildQuery())
               .build();
       requests.put(shardId, request);
     }
     return () -> sendRound(requests, needs, isOrdered);
+  }
+
+  /** It grows with the upload's age, so an old upload outlasts the waits of younger holders. */
+  private int computeOrderedTimeoutMillis() {
+    long ageMillis =
+        Timestamps.toUnixMillis(leadership.getTime().getCurrentTimestamp())
+            - Timestamps.toUnixMillis(priority);
+    return Math.clamp(
+        MIN_ORDERED_LOCK_TIMEOUT_MILLIS + ageMillis,
+        MIN_ORDERED_LOCK_TIMEOUT_MILLIS,
+        MAX_ORDERED_LOCK_TIMEOUT_MILLIS);
   }
 
   /** Completes once all shards have answered. */

@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
  * What an attempt takes over from the earlier ones at the same chunk.
  *
  * @param earlierFacts those of the last attempt, whose locks this one takes in shard order
- * @param clashCount how many have timed out on a lock, or met a split
+ * @param clashCount how many have timed out on a lock in their first round, or met a split
  */
 record AttemptPlan(Mode mode, @Nullable ReadSet earlierFacts, int clashCount) {
   static final AttemptPlan FIRST = new AttemptPlan(Mode.BUDGETED, null, 0);

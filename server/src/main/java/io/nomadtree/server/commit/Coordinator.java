@@ -64,6 +64,7 @@ public final class Coordinator {
   private final EvaluationMemory memory;
   private final DecisionFinisher finisher;
   private final AttemptBatcher batcher;
+  private final UploadPriorities priorities = new UploadPriorities();
   private final Map<AttemptKey, Attempt> runningAttempts = new ConcurrentHashMap<>();
 
   /** The running attempts that never commit. */
@@ -329,6 +330,7 @@ public final class Coordinator {
             key,
             upload,
             plan.mode(),
+            priorities.getPriority(request.getHomeKey(), upload.context().currentTimestamp()),
             leadership,
             participant,
             router,
@@ -372,6 +374,9 @@ public final class Coordinator {
             leadership.whenDone(
                 conflict.revokeAndAwait(leadership, router),
                 () -> retry(upload, plan.withEarlierFacts(attempt.getFacts()), result));
+          } else if (isClash && attempt.hasLaterRound()) {
+            // It does not count, because the next attempt starts with more locks.
+            retry(upload, plan.withEarlierFacts(attempt.getFacts()), result);
           } else if ((isClash || error instanceof StaleShardMapException)
               && plan.clashCount() < MAX_LOCK_RETRY_COUNT) {
             retry(upload, plan.afterClash(attempt.getFacts()), result);
@@ -384,6 +389,10 @@ public final class Coordinator {
                 AttemptPlan.FIRST,
                 result);
           } else {
+            if (isClash) {
+              priorities.recordLockTimeout(
+                  request.getHomeKey(), upload.context().currentTimestamp());
+            }
             retryPrefix(upload, error, result);
           }
         });
@@ -440,6 +449,7 @@ public final class Coordinator {
     Decision decision = proposal.entry().getDecision();
     String subject = upload.context().request().getSubject();
     loggingAttempts.add(decision.getAttempt());
+    priorities.recordCommit(upload.context().request().getHomeKey());
     CompletableFuture<Void> logged =
         StageEvent.start("decide", subject)
             .finishWith(

@@ -10,9 +10,9 @@ import java.util.function.Consumer;
 
 /**
  * Asks the coordinators about the prepared attempts that block a read, or whose abort may have been
- * lost. The request <em>pushes</em> an attempt that has no timestamps yet above the waiting reads,
- * so those wait for one round trip and not for its other participants. See journal/read-gate.md.
- * Confined to the shard's scheduler.
+ * lost. An answer also shows that the attempt is not in doubt. The request <em>pushes</em> an
+ * attempt that has no timestamps yet above the waiting reads, so those wait for one round trip and
+ * not for its other participants. See journal/read-gate.md. Confined to the shard's scheduler.
  */
 final class AttemptResolver {
   /** The finish of a reader's own commit, or of one just before it, usually arrives by then. */
@@ -86,6 +86,7 @@ final class AttemptResolver {
       }
     }
     isPollScheduled = false;
+    lockTable.serveWaiters();
     schedulePoll();
   }
 
@@ -106,6 +107,7 @@ final class AttemptResolver {
 
   private void handleResponse(LockHolder holder, long readTimestamp, ShardResponse response) {
     holder.isResolving = false;
+    holder.lastContactMillis = leadership.getEnvironment().getMonotonicMillis();
     if (!response.getIsAborted()) {
       holder.setLowestTimestamp(Math.max(holder.lowestTimestamp, response.getTimestamp()));
       schedulePush(

@@ -9,6 +9,9 @@ final class LockEntry {
   final int hash;
   Lock lock;
 
+  /** Whether its waiter has claimed the key in the {@link LockQueue}. */
+  boolean isClaimed;
+
   /** Null until it is granted. */
   @Nullable LockHolder holder;
 

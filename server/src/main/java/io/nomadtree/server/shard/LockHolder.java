@@ -29,6 +29,12 @@ final class LockHolder {
 
   PartitionSet writtenPartitions = PartitionSet.EMPTY;
 
+  /** When its coordinator last answered the {@link AttemptResolver}, or else the first grant. */
+  long lastContactMillis;
+
+  /** Until then it can be waiting for a lock on another shard. */
+  long waitDeadlineMillis;
+
   /** The last round whose locks are known to be durable. */
   int confirmedRound;
 
@@ -54,6 +60,8 @@ final class LockHolder {
     this.attempt = attempt;
     this.token = token;
     this.grantedMillis = grantedMillis;
+    lastContactMillis = grantedMillis;
+    waitDeadlineMillis = grantedMillis;
   }
 
   /** Returns 0 if no read waits. */

@@ -6,15 +6,13 @@ import io.nomadtree.protocol.Value;
 import io.nomadtree.server.proto.AttemptKey;
 import io.nomadtree.server.proto.LockMode;
 import io.nomadtree.server.proto.PrepareResponse;
-import io.nomadtree.server.runtime.Scheduler;
 import io.nomadtree.server.tree.Cell;
 import io.nomadtree.server.tree.NodeHistory;
 import io.nomadtree.server.tree.PendingIndexException;
 import io.nomadtree.server.tree.TreeReader;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashMap;
-import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,55 +23,36 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The semantic locks of a shard's leader. A request gets all of its locks or none. Waiters are
- * served in arrival order: a waiter claims the keys that block it against later attempts. Nobody
- * waits behind a holder that is in doubt. Confined to the shard's scheduler.
+ * The semantic locks of a shard's leader. A request gets all of its locks or none. The {@link
+ * LockQueue} serves the oldest upload first, and nobody waits behind a holder that is in doubt. See
+ * journal/fair-locks.md. Confined to the shard's scheduler.
  */
 final class LockTable {
-  /** An undecided holder older than this is presumed to be waiting for a failed coordinator. */
+  /** A coordinator that has not answered the {@link AttemptResolver} for this long has failed. */
   private static final long IN_DOUBT_MILLIS = 1000;
+
+  /** A holder that outlasts its own lock timeout by this much waits for a shard that stalls. */
+  private static final long STALL_MILLIS = 3000;
 
   /** In log rounds: about five holders in turn, as when a popular product sells out. */
   private static final int WAIT_ROUND_COUNT = 20;
 
-  /** In log rounds: a holder can itself be waiting on another shard. */
+  /** In log rounds: well above the delay of the first poll and its round trip. */
   private static final int IN_DOUBT_ROUND_COUNT = 30;
 
   private static final int RELEASE_SLOT_COUNT = 64;
-
-  private static final class Waiter {
-    final AttemptKey attempt;
-    final List<LockEntry> locks;
-    final Consumer<PrepareResponse.Outcome> callback;
-    Scheduler.@Nullable Timer timer;
-    List<LockEntry> blockedLocks = List.of();
-
-    Waiter(AttemptKey attempt, List<LockEntry> locks, Consumer<PrepareResponse.Outcome> callback) {
-      this.attempt = attempt;
-      this.locks = locks;
-      this.callback = callback;
-    }
-
-    void addClaims(Map<LockKey, Lock> claims) {
-      blockedLocks.forEach(
-          blocked ->
-              claims.merge(
-                  blocked.key,
-                  blocked.lock,
-                  (first, second) -> first.add(second, blocked.key.isPartition())));
-    }
-  }
 
   private final Leadership leadership;
   private final Map<AttemptKey, LockHolder> holders = new LinkedHashMap<>();
 
   private final LockIndex index = new LockIndex();
-  private final List<Waiter> waiters = new ArrayList<>();
+  private final LockQueue queue = new LockQueue();
 
   /** By a hash of the partition: the count after the last release of an exclusive lock on it. */
   private final long[] releaseCountsBySlot = new long[RELEASE_SLOT_COUNT];
 
   private long exclusiveReleaseCount;
+  private long requestCount;
 
   LockTable(Leadership leadership) {
     this.leadership = leadership;
@@ -87,23 +66,27 @@ final class LockTable {
     return holders.values();
   }
 
-  /** Calls {@code callback} once: directly after granting the locks, or on giving up. */
+  /**
+   * Calls {@code callback} once: directly after granting the locks, or on giving up.
+   *
+   * @param priority the timestamp of the upload's arrival
+   */
   void acquire(
       AttemptKey attempt,
       List<LockEntry> locks,
+      long priority,
       long timeoutMillis,
       Consumer<PrepareResponse.Outcome> callback) {
-    Waiter waiter = new Waiter(attempt, locks, callback);
-    Map<LockKey, Lock> claims = new HashMap<>();
-    for (Waiter earlier : waiters) {
-      earlier.addClaims(claims);
-    }
-    if (!tryGrant(waiter, claims)) {
-      waiters.add(waiter);
-      waiter.timer =
-          leadership.schedule(
-              () -> cancelWaiters(waiter::equals),
-              leadership.getLogLatency().scaleTimeout(timeoutMillis, WAIT_ROUND_COUNT));
+    LockWaiter waiter =
+        new LockWaiter(
+            attempt,
+            locks,
+            priority,
+            requestCount++,
+            leadership.getLogLatency().scaleTimeout(timeoutMillis, WAIT_ROUND_COUNT),
+            callback);
+    if (!tryGrant(waiter)) {
+      waiter.timer = leadership.schedule(() -> cancelWaiters(waiter::equals), waiter.timeoutMillis);
     }
   }
 
@@ -171,107 +154,125 @@ final class LockTable {
   }
 
   void cancelWaitersOf(AttemptKey attempt) {
-    if (!waiters.isEmpty()) {
-      cancelWaiters(waiter -> waiter.attempt.equals(attempt));
-    }
+    cancelWaiters(waiter -> waiter.attempt.equals(attempt));
   }
 
-  private void cancelWaiters(Predicate<Waiter> condition) {
-    List<Waiter> cancelled = waiters.stream().filter(condition).toList();
-    if (!cancelled.isEmpty()) {
-      waiters.removeAll(cancelled);
-      cancelled.forEach(waiter -> finish(waiter, PrepareResponse.Outcome.LOCK_TIMEOUT));
+  private void cancelWaiters(Predicate<LockWaiter> condition) {
+    boolean hasCancelled = false;
+    for (LockWaiter waiter : queue.listWaiters()) {
+      if (condition.test(waiter)) {
+        finish(waiter, PrepareResponse.Outcome.LOCK_TIMEOUT);
+        hasCancelled = true;
+      }
+    }
+    if (hasCancelled) {
       serveWaiters();
     }
   }
 
-  private void serveWaiters() {
-    Map<LockKey, Lock> claims = new HashMap<>();
-    for (Iterator<Waiter> iterator = waiters.iterator(); iterator.hasNext(); ) {
-      Waiter waiter = iterator.next();
-      if (tryGrant(waiter, claims)) {
-        iterator.remove();
-      } else {
-        waiter.addClaims(claims);
-      }
-    }
+  /** Answers the waiters that can have their locks, or whose blocker is in doubt. */
+  void serveWaiters() {
+    queue.listWaiters().forEach(this::tryGrant);
   }
 
-  /** Returns whether the waiter has its answer. Its callback must not call the table again. */
-  private boolean tryGrant(Waiter waiter, Map<LockKey, Lock> claims) {
+  /** Answers the waiter and returns true, or queues it. Its callback must not call the table. */
+  private boolean tryGrant(LockWaiter waiter) {
     LockHolder self = holders.get(waiter.attempt);
-    List<LockHolder> blockers = new ArrayList<>(0);
+    waiter.blockers.clear();
     try (ValueSource values = new ValueSource()) {
       // Most releases do not free the keys that blocked it, and then the others do not matter.
-      waiter.blockedLocks = findBlocked(waiter.blockedLocks, self, claims, values, blockers);
+      waiter.blockedLocks = findBlocked(waiter.blockedLocks, waiter, self, values);
       if (waiter.blockedLocks.isEmpty()) {
-        waiter.blockedLocks = findBlocked(waiter.locks, self, claims, values, blockers);
+        waiter.blockedLocks = findBlocked(waiter.locks, waiter, self, values);
       }
     } catch (PendingIndexException _) {
       // Without the value it shares nothing, and waits for a release.
       waiter.blockedLocks = waiter.locks;
+      waiter.locks.forEach(request -> addBlockers(index.findFirstSharer(request), waiter, self));
     }
     if (waiter.blockedLocks.isEmpty()) {
-      grant(waiter.attempt, waiter.locks, leadership::issueTimestamp);
-
+      LockHolder holder = grant(waiter.attempt, waiter.locks, leadership::issueTimestamp);
+      holder.waitDeadlineMillis =
+          Math.max(holder.waitDeadlineMillis, getNowMillis() + waiter.timeoutMillis);
       finish(waiter, PrepareResponse.Outcome.PREPARED);
       return true;
     }
-    if (blockers.stream().anyMatch(this::isInDoubt)) {
+    if (waiter.blockers.stream().anyMatch(this::isInDoubt)) {
       finish(waiter, PrepareResponse.Outcome.BLOCKED_IN_DOUBT);
       return true;
     }
+    queue.enqueueWaiter(waiter);
     return false;
   }
 
-  /** The next attempt of an upload arrives while the abort of its previous one is being logged. */
+  /** Returns whether the decision of {@code holder} depends on a shard that does not answer. */
   private boolean isInDoubt(LockHolder holder) {
-    return !holder.isFinishing
-        && holder.grantedMillis
-            < getNowMillis()
-                - leadership.getLogLatency().scaleTimeout(IN_DOUBT_MILLIS, IN_DOUBT_ROUND_COUNT);
+    // The next attempt of an upload arrives while the abort of its previous one is being logged.
+    if (holder.isFinishing) {
+      return false;
+    }
+    long nowMillis = getNowMillis();
+    boolean isCoordinatorUnreachable =
+        holder.attempt.getShardId() != leadership.getShardId()
+            && nowMillis - holder.lastContactMillis
+                > leadership.getLogLatency().scaleTimeout(IN_DOUBT_MILLIS, IN_DOUBT_ROUND_COUNT);
+    return isCoordinatorUnreachable || nowMillis - holder.waitDeadlineMillis > STALL_MILLIS;
   }
 
-  /** Returns those of {@code requests} that must wait, and adds for whom to {@code blockers}. */
+  /** Returns those of {@code requests} that must wait, and adds to the waiter's blockers. */
   private List<LockEntry> findBlocked(
-      List<LockEntry> requests,
-      @Nullable LockHolder self,
-      Map<LockKey, Lock> claims,
-      ValueSource values,
-      List<LockHolder> blockers) {
+      List<LockEntry> requests, LockWaiter waiter, @Nullable LockHolder self, ValueSource values) {
     List<LockEntry> blocked = new ArrayList<>(0);
     for (LockEntry request : requests) {
       LockEntry first = index.findFirstSharer(request);
-      if (first != null && !canShare(request, first, self, values)) {
+      if (first != null && !canShare(request, first, self, List.of(), values)) {
         blocked.add(request);
-        for (LockEntry sharer = first; sharer != null; sharer = sharer.nextSharer) {
-          if (sharer.holder != self) {
-            blockers.add(Objects.requireNonNull(sharer.holder));
-          }
-        }
-      } else if (self == null
-          && !claims.isEmpty()
-          && isClaimed(request, claims.get(request.key), values)) {
-        // An attempt that holds locks passes the waiters, which can be waiting for it.
+        addBlockers(first, waiter, self);
+        continue;
+      }
+      List<Lock> claims = queue.listOlderClaims(request.key, waiter, self);
+      if (!claims.isEmpty()
+          && !canOnlyFallBack(request, claims, values)
+          && !canShare(request, first, self, claims, values)) {
         blocked.add(request);
       }
     }
     return blocked;
   }
 
-  /** A sale that can only fall back delays no waiting sale, and so may pass it. */
-  private static boolean isClaimed(LockEntry request, @Nullable Lock claim, ValueSource values) {
-    Escrow escrow = request.lock.escrow();
-    if (claim == null || escrow == null || claim.escrow() == null) {
-      return claim != null;
+  private static void addBlockers(
+      @Nullable LockEntry firstSharer, LockWaiter waiter, @Nullable LockHolder self) {
+    for (LockEntry sharer = firstSharer; sharer != null; sharer = sharer.nextSharer) {
+      if (sharer.holder != self) {
+        waiter.blockers.add(Objects.requireNonNull(sharer.holder));
+      }
     }
-    Value value = values.read(request.key);
-    return !value.hasDecimal()
-        || !escrow.fallsBackUpTo(Values.toNumber(value).add(claim.escrow().increase()));
   }
 
+  /** A sale that can only fall back delays no waiting sale, and so may pass it. */
+  private static boolean canOnlyFallBack(LockEntry request, List<Lock> claims, ValueSource values) {
+    Escrow escrow = request.lock.escrow();
+    if (escrow == null) {
+      return false;
+    }
+    BigDecimal increase = BigDecimal.ZERO;
+    for (Lock claim : claims) {
+      if (claim.escrow() == null) {
+        return false;
+      }
+      increase = increase.add(claim.escrow().increase());
+    }
+    Value value = values.read(request.key);
+    return value.hasDecimal() && escrow.fallsBackUpTo(Values.toNumber(value).add(increase));
+  }
+
+  /** Returns whether {@code request} commutes with its key's holders and with {@code claims}. */
   private boolean canShare(
-      LockEntry request, LockEntry firstSharer, @Nullable LockHolder self, ValueSource values) {
+      LockEntry request,
+      @Nullable LockEntry firstSharer,
+      @Nullable LockHolder self,
+      List<Lock> claims,
+      ValueSource values) {
     LockEntry own = self == null ? null : findEntry(request, self);
     Lock lock =
         own == null ? request.lock : own.lock.widen(request.lock, request.key.isPartition());
@@ -279,20 +280,22 @@ final class LockTable {
       return true;
     }
     List<Escrow> escrows = new ArrayList<>(0);
+    boolean isShared = !claims.isEmpty();
     for (LockEntry sharer = firstSharer; sharer != null; sharer = sharer.nextSharer) {
-      if (sharer == own) {
-        continue;
+      if (sharer != own) {
+        isShared = true;
+        if (!addIfCompatible(lock, sharer.lock, escrows)) {
+          return false;
+        }
       }
-      if (!lock.isCompatible(sharer.lock)) {
+    }
+    for (Lock claim : claims) {
+      if (!addIfCompatible(lock, claim, escrows)) {
         return false;
       }
-      if (lock.mode() == LockMode.ENSURE) {
-        // All sharers have this mode, and there are several only if the child exists.
-        return values.hasEnsuredChild(request.key);
-      }
-      if (sharer.lock.escrow() != null) {
-        escrows.add(sharer.lock.escrow());
-      }
+    }
+    if (isShared && lock.mode() == LockMode.ENSURE) {
+      return values.hasEnsuredChild(request.key);
     }
     if (escrows.isEmpty()) {
       return true;
@@ -301,7 +304,19 @@ final class LockTable {
     return Escrow.canShare(escrows, () -> values.read(request.key));
   }
 
-  private static void finish(Waiter waiter, PrepareResponse.Outcome outcome) {
+  /** Returns whether the modes allow sharing, and adds the escrow of {@code other}, if any. */
+  private static boolean addIfCompatible(Lock lock, Lock other, List<Escrow> escrows) {
+    if (!lock.isCompatible(other)) {
+      return false;
+    }
+    if (other.escrow() != null) {
+      escrows.add(other.escrow());
+    }
+    return true;
+  }
+
+  private void finish(LockWaiter waiter, PrepareResponse.Outcome outcome) {
+    queue.removeWaiter(waiter);
     if (waiter.timer != null) {
       waiter.timer.cancel();
     }

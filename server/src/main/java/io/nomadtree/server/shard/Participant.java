@@ -91,6 +91,9 @@ public final class Participant {
     lockTable.acquire(
         request.getAttempt(),
         PackedLocks.decode(request.getLocks(), request.getDeclaresAllWrites()),
+        request.getPriority() != 0
+            ? request.getPriority()
+            : leadership.getTime().getCurrentTimestamp(),
         request.getLockTimeoutMillis(),
         outcome -> {
           if (outcome == PrepareResponse.Outcome.PREPARED) {

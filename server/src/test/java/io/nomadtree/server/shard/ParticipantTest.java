@@ -41,7 +41,9 @@ final class ParticipantTest {
   private CompletableFuture<Outcome> requestLock() {
     CompletableFuture<Outcome> outcome = new CompletableFuture<>();
     AttemptKey attempt = AttemptKey.newBuilder().setSequence(2).build();
-    participant.getLockTable().acquire(attempt, createLocks(), 50, outcome::complete);
+    participant
+        .getLockTable()
+        .acquire(attempt, createLocks(), /* priority= */ 1, 50, outcome::complete);
     return outcome;
   }
 
