@@ -229,7 +229,7 @@ test("refuses a store of a newer format, and leaves it unchanged", async () => {
     /format version 6; this SDK reads versions 1 to 5/,
   );
 
-  expect(records).toEqual(new Map([["state", Uint8Array.of(8, 5)]]));
+  expect(records).toEqual(new Map([["state", Uint8Array.of(8, 6)]]));
 });
 
 type EncodedRecords = Record<string, string>;
