@@ -42,6 +42,7 @@ class FaultCheck:
         self.has_ended = threading.Event()
         self.mirror: subprocess.Popen | None = None
         self.mirror_log_offset = 0
+        self.mirror_start_time = 0.0
         self.samples: list[Path] = []
 
     def report_violations(self, violations: list[str], context: str = "") -> None:
@@ -75,6 +76,7 @@ class FaultCheck:
         self.stop_mirror()
         with (self.directory / "mirror.log").open("a") as log:
             self.mirror_log_offset = log.tell()
+            self.mirror_start_time = time.monotonic()
             self.mirror = subprocess.Popen(
                 [self.options.command, *self.list_mirror_arguments(), "--follow", "--cluster", self.cluster.directory],
                 stdout=log,
@@ -83,10 +85,15 @@ class FaultCheck:
         self.counts["starts of the mirror"] += 1
 
     def stop_mirror(self) -> None:
-        """A mirror may exit only with the error of a cluster that is down at its start, and with no output before it."""
+        """A mirror may exit only with the error of a cluster that is down at its start, while this check's requests fail too."""
         if self.mirror and self.mirror.poll() is not None:
             output = (self.directory / "mirror.log").read_bytes()[self.mirror_log_offset :].decode()
-            if self.mirror.returncode != 1 or not output.startswith("nomadtree: the cluster is unavailable at the start: "):
+            was_cluster_down = self.cluster.last_failure_time > self.mirror_start_time
+            if (
+                self.mirror.returncode != 1
+                or not was_cluster_down
+                or not output.startswith("nomadtree: the cluster is unavailable at the start: ")
+            ):
                 self.report_violations([f"the mirror exited by itself with code {self.mirror.returncode}: {output[-1000:]}"])
         if self.mirror:
             self.mirror.kill()

@@ -28,6 +28,7 @@ def print_progress(message: str) -> None:
 
 class Cluster:
     def __init__(self, command: Path, directory: Path, base_port: int):
+        self.last_failure_time = 0.0
         self.command, self.directory, self.base_port = command, directory, base_port
         self.nodes: dict[int, subprocess.Popen] = {}
         self.relays: dict[tuple[int, int], subprocess.Popen] = {}
@@ -111,6 +112,7 @@ class Cluster:
             status, reply = self.send_to_node(random.choice(NODE_IDS), target, body, token)
             if status < 500 and status != 429:
                 return json.loads(reply, parse_float=decimal.Decimal)
+            self.last_failure_time = time.monotonic()
             if time.monotonic() > deadline:
                 raise TimeoutError(f"{target} got HTTP status {status} for {REQUEST_TIMEOUT_SECONDS} s: {reply!r}")
             time.sleep(0.2)

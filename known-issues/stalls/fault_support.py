@@ -4,9 +4,8 @@ import json
 import threading
 import time
 import urllib.request
-from signal import SIGCONT, SIGSTOP
 
-from load_support import Client, SyncError, create_nonce, log_message, read_metric, signal_node
+from load_support import log_message, read_metric
 from support import OPENER, wait_until
 
 FAILING_HOME_KEY = 0xF << 60
@@ -14,39 +13,6 @@ FAILING_HOME_KEY = 0xF << 60
 
 def list_replica_nodes(cluster, shard_id, metric="nomadtree_shard_term"):
     return [node["id"] for node in cluster.get_nodes() if read_metric(cluster, node["id"], metric).get(f'shard="{shard_id}"')]
-
-
-def leave_lock_in_doubt(cluster, create_operations):
-    """Kills two nodes of shard 2 while an upload of `create_operations()` that it coordinates is prepared on shard 1."""
-    healthy_ids = list_replica_nodes(cluster, 1)
-    leader_ids = list_replica_nodes(cluster, 2, "nomadtree_shard_leader")
-    failing_ids = sorted(list_replica_nodes(cluster, 2), key=lambda node_id: node_id not in leader_ids)[:2]
-    is_killed = threading.Event()
-
-    def upload_until_killed(index):
-        client = Client(cluster, FAILING_HOME_KEY + index, leader_ids)
-        while not is_killed.is_set():
-            try:
-                client.sync_once([client.encode_transaction(create_nonce(), create_operations())])
-            except SyncError:
-                return
-
-    for index in range(24):
-        threading.Thread(target=upload_until_killed, args=[index], daemon=True).start()
-    time.sleep(2)
-    for _ in range(10):
-        for node_id in failing_ids:
-            signal_node(cluster, node_id, SIGSTOP)
-        time.sleep(0.3)
-        if all(read_metric(cluster, node_id, "nomadtree_shard_prepared_attempts")['shard="1"'] for node_id in healthy_ids):
-            for node_id in failing_ids:
-                signal_node(cluster, node_id)
-            is_killed.set()
-            return
-        for node_id in failing_ids:
-            signal_node(cluster, node_id, SIGCONT)
-        time.sleep(2)
-    raise RuntimeError("ten tries left no lock in doubt")
 
 
 class WatchStream:

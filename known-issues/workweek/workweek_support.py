@@ -23,10 +23,6 @@ def read_fields(cluster, path):
     return None if node is None else node["fields"]
 
 
-def get_latest_timestamp(cluster):
-    return cluster.call_api("/v1/tree", node="/", depth=0, at="latest")["timestamp"]
-
-
 def issue_token(cluster, subject, *grants):
     """Writes a token of `subject` to the workspace, replacing any earlier one, and returns its file."""
     token_file = cluster.workspace.root / f"{subject}.token"
