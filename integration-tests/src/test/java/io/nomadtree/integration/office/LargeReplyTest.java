@@ -100,13 +100,17 @@ class LargeReplyTest {
       expected.add(index == 20 ? commitCopies(formatAdd(), 400) : admin.commit(setText));
     }
 
-    JsonNode first = admin.get("/v1/feed?from=%s", start);
-    JsonNode second = admin.get("/v1/feed?cursor=%s", first.get("cursor").asText());
+    // The home shards are random, and one with many of the commits can end a page early.
+    JsonNode page = admin.get("/v1/feed?from=%s", start);
+    List<List<String>> pages = new ArrayList<>();
+    pages.add(admin.summarize(page.get("events"), "/timestamp"));
+    while (page.get("hasMore").booleanValue()) {
+      page = admin.get("/v1/feed?cursor=%s", page.get("cursor").asText());
+      pages.add(admin.summarize(page.get("events"), "/timestamp"));
+    }
 
-    assertThat(admin.summarize(first.get("events"), "/timestamp"))
-        .isEqualTo(expected.subList(0, 21));
-    assertThat(admin.summarize(second.get("events"), "/timestamp"))
-        .isEqualTo(expected.subList(21, 60));
+    assertThat(pages.stream().flatMap(List::stream)).containsExactlyElementsOf(expected);
+    assertThat(pages).anySatisfy(events -> assertThat(events).endsWith(expected.get(20)));
   }
 
   @Test

@@ -13,9 +13,11 @@ import io.nomadtree.protocol.SyncRequest;
 import io.nomadtree.server.auth.Principal;
 import io.nomadtree.server.proto.ClusterChange;
 import io.nomadtree.server.retention.RetentionPolicy;
+import io.nomadtree.server.rpc.ClusterVersion;
 import io.nomadtree.server.rpc.Futures;
 import io.nomadtree.server.simulation.Simulation;
 import io.nomadtree.server.topology.ClusterVersions;
+import io.nomadtree.server.topology.Topology;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -80,6 +82,21 @@ class ClusterVersionScriptTest {
     other.runUntil("the first map", 10_000, () -> founded.getMap().getVersion() > 0);
 
     assertThat(founded.getMap().getActiveClusterVersion()).isEqualTo(ClusterVersions.MAX_VERSION);
+  }
+
+  @Test
+  void supportsItsOwnVersionAfterARestartBeforeTheFirstMap() {
+    Simulation other = new Simulation(2);
+    SimulatedCluster founded = new SimulatedCluster(other, 3, 3, RetentionPolicy.DEFAULT);
+    other.getNetwork().isolate(1);
+    other.runFor(10_000);
+    other.getNode(1).kill();
+    other.getNode(1).start();
+
+    Topology topology = founded.findNode(founded.getUrls().getFirst()).getTopology();
+    assertThat(topology.getMap().getVersion()).isZero();
+    assertThat(topology.getRouter().getClusterVersion())
+        .isEqualTo(new ClusterVersion(0, ClusterVersions.MAX_VERSION));
   }
 
   @Test
