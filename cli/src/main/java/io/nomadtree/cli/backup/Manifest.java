@@ -106,6 +106,12 @@ record Manifest(
         BackupFormat.VERSION, timestamp, time, horizon, epoch, origins, files, tail, null);
   }
 
+  /** For a salvage on this backup, which copies no attachments and can have a later tail. */
+  Manifest toSalvageHeader() {
+    return new Manifest(
+        FORMAT_VERSION, timestamp, time, horizon, epoch, origins, List.of(), null, null);
+  }
+
   /** Returns the cluster version that the nodes of a restore must support. */
   int findClusterVersion() {
     return formatVersion > BackupFormat.VERSION ? ClusterVersion.RELEASE_0_5 : 0;

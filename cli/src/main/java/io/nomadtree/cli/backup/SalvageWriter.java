@@ -37,7 +37,8 @@ record SalvageWriter(
     }
     tasks.awaitTasks();
     writeSettings(/* includesRootState= */ false);
-    return directory.writeManifest(base, writeTail(Timestamps.parse(base.timestamp())));
+    return directory.writeManifest(
+        base.toSalvageHeader(), writeTail(Timestamps.parse(base.timestamp())));
   }
 
   private void writeSettings(boolean includesRootState) throws IOException {
