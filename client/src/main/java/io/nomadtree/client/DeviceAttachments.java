@@ -17,7 +17,6 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
-import org.jspecify.annotations.Nullable;
 
 /** Uploads and reads the attachments of a {@link Device}. Thread-safe. */
 final class DeviceAttachments {
@@ -89,14 +88,16 @@ final class DeviceAttachments {
 
   /**
    * Deletes the attachments whose erasure only the server knows of. Returns false unless it has
-   * answered for each.
+   * answered for each. It repeats no request, because a sync is waiting, and a node rejects these
+   * while its archive is down or other syncs are queued.
    */
   boolean tryDeleteErased(Failover failover) {
     for (HeldAttachment held : HeldAttachment.listAll(local)) {
       try {
         UploadAttachmentResponse response =
             held.needsErasureCheck()
-                ? queryStatus(held, failover)
+                ? server.transfer.tryQueryStatus(
+                    held.getAttachment(), held.getTransaction(), failover)
                 : UploadAttachmentResponse.getDefaultInstance();
         if (response == null) {
           return false;
@@ -105,9 +106,6 @@ final class DeviceAttachments {
       } catch (NomadtreeException e) {
         // A cluster without an archive answers no upload.
         return e.getCode() == ErrorCode.UNSUPPORTED_VERSION;
-      } catch (InterruptedException e) {
-        Thread.currentThread().interrupt();
-        return false;
       }
     }
     return true;
@@ -143,7 +141,8 @@ final class DeviceAttachments {
   private boolean upload(HeldAttachment held, Failover failover) throws InterruptedException {
     if (held.isDamaged() && !held.verifyContent()) {
       // The server can have the content already, or no use for it.
-      UploadAttachmentResponse status = queryStatus(held, failover);
+      UploadAttachmentResponse status =
+          server.transfer.queryStatus(held.getAttachment(), held.getTransaction(), failover);
       return status != null && storeStatus(held, status);
     }
     UploadAttachmentResponse response;
@@ -170,11 +169,6 @@ final class DeviceAttachments {
       throw e;
     }
     return storeStatus(held, response);
-  }
-
-  private @Nullable UploadAttachmentResponse queryStatus(HeldAttachment held, Failover failover)
-      throws InterruptedException {
-    return server.transfer.queryStatus(held.getAttachment(), held.getTransaction(), failover);
   }
 
   /** Returns whether the server has stored it. */

@@ -158,6 +158,46 @@ class AttachmentOutboxTest extends DeviceTestBase {
   }
 
   @ParameterizedTest
+  @CsvSource({"0, 1", "1, 2", "2, 3", "0, 3"})
+  void derivesARecordForEachFieldWithEqualContent(int firstIndex, int endIndex) throws IOException {
+    device.transact(
+        tx -> List.of("front", "side", "back").forEach(field -> tx.attach(ACME, field, photo)));
+    List<PendingAttachment> expected = device.getPendingAttachments();
+    List<Path> records =
+        listFiles().stream().filter(file -> file.toString().endsWith(".record")).sorted().toList();
+    for (Path record : records.subList(firstIndex, endIndex)) {
+      Files.delete(record);
+    }
+
+    restartDevice();
+
+    assertThat(device.getPendingAttachments())
+        .hasSize(3)
+        .containsExactlyInAnyOrderElementsOf(expected);
+  }
+
+  @Test
+  void leavesAnErasureToTheNextSyncWhileTheArchiveIsDown() throws IOException {
+    TransactionId id = attachPhoto();
+    syncWith(createVerdicts(createRefusal(id, 200)), createEnd(200));
+    syncWith(createVerdicts(createCommit(device.dismiss(id).id(), 300)), createEnd(300));
+    server.responder =
+        request -> {
+          requestCount.incrementAndGet();
+          throw new NomadtreeException(ErrorCode.UNAVAILABLE, "the archive is down");
+        };
+    SyncFrame.Builder end = createEnd(400).toBuilder();
+    end.getEndBuilder().getErasuresBuilder().setRevision(350);
+    server.addReply(end.build());
+
+    assertThat(syncWith(createEnd(400)).isComplete()).isTrue();
+
+    assertThat(requestCount).hasValue(1);
+    assertThat(server.getLastRequest().getErasures().getRevision()).isZero();
+    assertThat(listFiles()).hasSize(2);
+  }
+
+  @ParameterizedTest
   @CsvSource({"STORED, 2", "UNUSED, 0"})
   void deletesTheContentOfResolvedWorkOnlyIfAnErasureCoversIt(Status status, int fileCount)
       throws IOException {

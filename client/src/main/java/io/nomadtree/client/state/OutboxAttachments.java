@@ -18,6 +18,8 @@ import java.io.InputStream;
 import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -67,10 +69,18 @@ final class OutboxAttachments {
     } catch (StoreException e) {
       loadFailure = e;
     }
+    Map<String, StoreException> readFailuresByKey = new HashMap<>();
+    for (String key : keys) {
+      try {
+        recordsByKey.computeIfAbsent(key, getStorage()::readRecord);
+      } catch (StoreException e) {
+        readFailuresByKey.put(key, e);
+      }
+    }
     for (String key : keys) {
       try {
         if (!recordsByKey.containsKey(key)) {
-          loadRecord(key, deletesUnsaved);
+          deriveRecord(key, readFailuresByKey.get(key), deletesUnsaved);
         }
       } catch (StoreException e) {
         loadFailure = tryAddDamaged(key, keys) ? loadFailure : e;
@@ -91,21 +101,18 @@ final class OutboxAttachments {
     return isUnambiguous;
   }
 
-  /** Derives a missing or unreadable record from the entry that has attached the same content. */
-  private void loadRecord(String key, boolean deletesUnsaved) {
-    StoreException readFailure = null;
-    try {
-      LocalAttachment record = getStorage().readRecord(key);
-      if (record != null) {
-        recordsByKey.put(key, record);
-        return;
-      }
-    } catch (StoreException e) {
-      readFailure = e;
-    }
+  /**
+   * Derives a missing or unreadable record from the entry that has attached the same content. An
+   * entry can attach equal content to several fields, so the values without a record come first.
+   */
+  private void deriveRecord(
+      String key, @Nullable StoreException readFailure, boolean deletesUnsaved) {
     OutboxEntry entry = findEntry(parseSequence(key));
-    for (LocalAttachment record :
-        entry == null ? List.<LocalAttachment>of() : createRecords(entry)) {
+    List<LocalAttachment> records = entry == null ? new ArrayList<>() : createRecords(entry);
+    Set<String> recordedValues = new HashSet<>();
+    recordsByKey.values().forEach(record -> recordedValues.add(record.getAttachment()));
+    records.sort(Comparator.comparing(record -> recordedValues.contains(record.getAttachment())));
+    for (LocalAttachment record : records) {
       if (hasContent(key, Attachment.parse(record.getAttachment()))) {
         addRecord(key, record);
         return;

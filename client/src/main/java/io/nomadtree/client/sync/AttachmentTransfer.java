@@ -102,6 +102,17 @@ public final class AttachmentTransfer {
     return null;
   }
 
+  /** As {@link #queryStatus}, with one attempt. Returns null if the link fails. */
+  public @Nullable UploadAttachmentResponse tryQueryStatus(
+      Attachment attachment, TransactionId transaction, Failover failover) {
+    Call call = failover.createCall();
+    try {
+      return call == null ? null : sendPart(call, createRequest(attachment, transaction).build());
+    } catch (IOException e) {
+      return null;
+    }
+  }
+
   private static UploadAttachmentRequest.Builder createRequest(
       Attachment attachment, TransactionId transaction) {
     return UploadAttachmentRequest.newBuilder()
