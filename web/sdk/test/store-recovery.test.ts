@@ -161,6 +161,34 @@ test("repairs a store whose attachments do not fit twice, and uploads them", asy
   expect(content.equals(await office.readAttachment(video))).toBe(true);
 });
 
+test("erases the file that a repair has kept for the attachments of two subjects", async () => {
+  const directory = await createDirectory();
+  const storage = await DirectoryStorage.open(directory);
+  const secret = createSecret();
+  const chunk = new Uint8Array(randomBytes(10_000));
+  const chunkKey = "attachment/0000000000000001/hash/0";
+  await storage.write(
+    new Map([
+      ["entry/1", Buffer.from(secret)],
+      ["other/entry/1", Buffer.from("order")],
+      [chunkKey, chunk],
+    ]),
+  );
+  await storage.close();
+  const file = join(directory, "device.sqlite");
+  await writeFile(file, (await readFile(file)).fill(0, 0, 4096));
+  const repaired = await DirectoryStorage.open(directory);
+  onTestFinished(() => repaired.close());
+  await repaired.write(new Map([["entry/1", undefined]]));
+  expect(await listFilesWithText(directory, secret)).toContain(`${file}.damaged`);
+
+  expect(await repaired.tryPurgeFiles("")).toBe(true);
+
+  expect(await listFilesWithText(directory, secret)).toEqual([]);
+  expect(await repaired.read(chunkKey)).toEqual(chunk);
+  expect(await repaired.read("other/entry/1")).toEqual(new Uint8Array(Buffer.from("order")));
+});
+
 test("erases deleted records without the space for a copy of the others", async (context) => {
   const disk = await mountDisk(context, 20);
   const storage = await disk.openStorage();

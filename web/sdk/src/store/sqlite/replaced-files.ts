@@ -107,7 +107,8 @@ export class ReplacedFiles {
     const { records, canHideOrder, overwritePages, frameFile } = await this.#readFile(name);
     const erase = isForced || !canHideOrder ? () => this.#deleteFile(name) : overwritePages;
     if (erase) {
-      await this.#writeExtract(records);
+      // The repair has copied each intact record of a file without bad sectors.
+      await this.#writeExtract(name.endsWith(DAMAGED_SUFFIX) ? [] : records);
       if (frameFile) {
         await this.#copyChunks(frameFile);
       }
