@@ -11,6 +11,7 @@ the [manual](../README.md#documentation) describes today's. [bugs/](bugs) has th
 - [Retries, consent and automatic retries](retries.md)
 - [Retries in the inbox](inbox-retries.md)
 - [The lock of an ensure](ensure-lock.md)
+- [Fair locks](fair-locks.md)
 - [Concurrent editors of one node do not starve](lock-contention-lead.md)
 - [Unicode forms of a name](unicode-names.md)
 - [Rules that the server enforces](rules.md)

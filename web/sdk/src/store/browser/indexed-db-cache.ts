@@ -81,9 +81,14 @@ export class IndexedDbCache implements ListableCache {
       const requests = sendRequests(transaction.store);
       transaction.commit();
       // Only the transaction reports an exceeded quota. Its requests succeed, fail or never end.
-      void Promise.allSettled(requests);
-      await transaction.done;
-      return await Promise.all(requests);
+      const results = Promise.all(requests);
+      let requestError: unknown;
+      results.catch((error: unknown) => (requestError = error));
+      // A failed read can reach the transaction before its commit, as an abort without the cause.
+      await transaction.done.catch((error: unknown) => {
+        throw (error as Error).name === "AbortError" ? (requestError ?? error) : error;
+      });
+      return await results;
     } finally {
       database.close();
     }
