@@ -90,7 +90,11 @@ public final class BackupService {
       int supported = Math.max(version.active(), version.supported());
       return callOwner(router, request)
           .thenApply(
-              response -> response.toBuilder().setSupportedClusterVersion(supported).build());
+              response ->
+                  response.toBuilder()
+                      .setSupportedClusterVersion(supported)
+                      .setActiveClusterVersion(version.active())
+                      .build());
     }
     if (request.hasBeginBackup()) {
       if (version.isActive(ClusterVersion.RELEASE_0_5)) {

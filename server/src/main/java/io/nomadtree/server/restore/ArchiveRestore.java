@@ -58,9 +58,18 @@ public final class ArchiveRestore {
    * grown since {@code checked}.
    */
   public RestorePlan sealArchive(RestorePlan checked) {
+    RestorePlanner unsealed = new RestorePlanner(reader);
+    loader.requireFinalizedUpgrade(unsealed.getClusterVersion(), checked);
+    Seals seals = new Seals(reader);
+    // A successor has a round only after its seal, so this order rules out a cycle of seals.
+    if (seals.findSuccessor(epoch).isPresent()) {
+      throw new NomadtreeException(
+          ErrorCode.MALFORMED,
+          "a later restore has replaced the one that began on this cluster; use a new cluster");
+    }
     // The cluster of an earlier restore can still come to serve, so its epoch ends too.
-    for (int sealed = new RestorePlanner(reader).getNewestEpoch(); sealed != epoch; ) {
-      sealed = new Seals(reader).sealEpoch(sealed, epoch);
+    for (int sealed = unsealed.getNewestEpoch(); sealed != epoch; ) {
+      sealed = seals.sealEpoch(sealed, epoch);
     }
     isSealed = true;
     Optional<Epochs> begun = findBegunRestore();

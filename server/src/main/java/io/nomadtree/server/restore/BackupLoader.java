@@ -10,6 +10,7 @@ import io.nomadtree.server.proto.BackupRequest;
 import io.nomadtree.server.proto.BackupResponse;
 import io.nomadtree.server.proto.EpochState;
 import io.nomadtree.server.proto.ErasureDocument;
+import io.nomadtree.server.rpc.ClusterVersion;
 import io.nomadtree.server.rpc.Futures;
 import io.nomadtree.server.rpc.KeyRange;
 import io.nomadtree.server.shard.Epochs;
@@ -72,6 +73,20 @@ public final class BackupLoader {
           ErrorCode.UNSUPPORTED_VERSION,
           "the source has cluster version %d, but the cluster's nodes support only %d; upgrade them"
               .formatted(version, supportedClusterVersion));
+    }
+  }
+
+  /**
+   * Throws if the nodes are upgraded, but the version that {@code plan} needs is not active. The
+   * cluster could then repeat no erasure, and would label its data with an earlier format.
+   */
+  void requireFinalizedUpgrade(int sourceVersion, RestorePlan plan) {
+    int version =
+        Math.max(sourceVersion, plan.erasures().isEmpty() ? 0 : ClusterVersion.RELEASE_0_5);
+    BackupResponse state = callRoot(BackupRequest.newBuilder().setReadState(true));
+    if (state.getSupportedClusterVersion() >= version) {
+      new ClusterVersion(state.getActiveClusterVersion(), state.getSupportedClusterVersion())
+          .requireActive(version, "serving this archive");
     }
   }
 

@@ -109,7 +109,9 @@ public final class Standby {
     seals.findSuccessor(epoch).ifPresent(this::checkSuccessor);
     if (!step.getIsLast()) {
       runNextStep(openPlanner().getLastManifest(), /* isLast= */ false);
-      var _ = createPlan(openPlanner(), acceptsLoss);
+      RestorePlanner unsealed = openPlanner();
+      loader.requireFinalizedUpgrade(
+          unsealed.getClusterVersion(), createPlan(unsealed, acceptsLoss));
       checkSuccessor(seals.sealEpoch(followedEpoch, epoch));
     }
     RestorePlanner planner = openPlanner();

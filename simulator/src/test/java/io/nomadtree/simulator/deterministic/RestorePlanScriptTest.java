@@ -190,6 +190,25 @@ final class RestorePlanScriptTest extends ArchiveRestoreTestBase {
     assertThat(target.cluster.getReplicas()).noneMatch(ReplicaStatus::getHasStopped);
   }
 
+  @Test
+  void refusesToContinueARestoreThatALaterOneHasReplaced() {
+    commitAndArchive(rep);
+    Target interrupted = createTarget();
+    ArchiveRestore first = createRestore(interrupted, interrupted.operator.createLoader());
+    first.sealArchive(first.planRestore(interrupted.simulation.getRandom()));
+    Target later = createTargetAfter(interrupted);
+    // Both simulations have one seed, and the epochs must differ.
+    var _ = later.simulation.getRandom().nextLong();
+    later.restore(Cut.Target.LATEST);
+    commitDependentWork(later);
+    replaceObjects(interrupted.store, later.store.getObjects());
+
+    assertThatThrownBy(() -> interrupted.restore(Cut.Target.LATEST))
+        .hasMessageContaining("a later restore has replaced");
+
+    assertThat(interrupted.store.getObjects()).isEqualTo(later.store.getObjects());
+  }
+
   private static ArchiveRestore createRestore(Target target, BackupLoader loader) {
     return new ArchiveRestore(
         target.operator.getReader(), loader, RestoreRequest.ofCut(Cut.Target.LATEST));

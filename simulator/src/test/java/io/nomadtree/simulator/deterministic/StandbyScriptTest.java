@@ -85,6 +85,30 @@ final class StandbyScriptTest extends ArchiveRestoreTestBase {
     assertThat(followers.getFirst().advance()).isFalse();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesToPromoteAnUnfinalizedStandbyBeforeTheSeal(boolean needsVersionOnlyForErasure) {
+    commitAndArchive(reps.getFirst());
+    Target target = createTarget();
+    if (needsVersionOnlyForErasure) {
+      target.store.getObjects().replaceAll(StandbyScriptTest::clearClusterVersion);
+      target.store.getObjects().put("erasures/0000000000000001", ByteString.EMPTY);
+    }
+    target.cluster.foundAtVersionZero();
+    target.simulation.runFor(5000);
+    target.cluster.setMaxClusterVersion(1);
+    target.simulation.getNode(1).kill();
+    target.simulation.getNode(1).start();
+    target.simulation.runFor(5000);
+    assertThat(target.operator.openStandby().advance()).isTrue();
+    Map<String, ByteString> unsealed = Map.copyOf(target.store.getObjects());
+
+    assertThatThrownBy(target.operator::promoteStandby)
+        .hasMessageContaining("cluster upgrade finalize");
+
+    assertThat(target.store.getObjects()).isEqualTo(unsealed);
+  }
+
   @Test
   void plainRestoreRefusesAStandby() {
     commitAndArchive(reps.getFirst());
@@ -256,6 +280,13 @@ final class StandbyScriptTest extends ArchiveRestoreTestBase {
       }
       simulation.runFor(1 + simulation.getRandom().nextInt(150));
     }
+  }
+
+  private static ByteString clearClusterVersion(String name, ByteString content) {
+    return name.contains("/manifests/")
+        ? ArchiveFormat.encodeManifest(
+            ArchiveFormat.decodeManifest(name, content).toBuilder().clearClusterVersion().build())
+        : content;
   }
 
   private void copyArchive(Target target) {
