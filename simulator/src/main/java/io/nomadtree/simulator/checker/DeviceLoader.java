@@ -159,7 +159,8 @@ final class DeviceLoader {
     Claim expected = deriveClaim(last);
     // An SDK before 0.4.0 sends no claims.
     if (upload.claim() == null
-        ? hasSentClaim && (hasCommitted || Verdicts.isWaiting(last))
+        ? (hasSentClaim && (hasCommitted || Verdicts.isWaiting(last)))
+            || (hasCommitted && omitsFallback(entry, upload, expected))
         : !upload.claim().equals(expected)) {
       findings.report(
           Promise.DURABLE_ORDER,
@@ -170,6 +171,14 @@ final class DeviceLoader {
                   upload.claim() == null ? "no claim" : Verdicts.formatClaim(upload.claim()),
                   Verdicts.formatClaim(expected)));
     }
+  }
+
+  /** Returns whether an upload without a claim denies one of the fallbacks of {@code expected}. */
+  private static boolean omitsFallback(
+      TransactionEntry entry, TransactionEntry.Upload upload, Claim expected) {
+    Claim.Builder derived = RecoveryClassifier.deriveFallbacks(entry.decodeContent(), upload);
+    return !derived.getHasUnknownFallbacks()
+        && !derived.getFallbackIndexesList().containsAll(expected.getFallbackIndexesList());
   }
 
   private static Claim deriveClaim(Verdict lost) {

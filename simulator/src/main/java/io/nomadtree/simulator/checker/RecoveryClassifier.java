@@ -113,13 +113,14 @@ final class RecoveryClassifier {
       }
       long timestamp = Math.max(knownCut, lowest) + 1;
       return createOwn(
-          deriveFallbacks(upload).setTimestamp(timestamp).build(), transaction.getBase());
+          deriveFallbacks(transaction, upload).setTimestamp(timestamp).build(),
+          transaction.getBase());
     }
     return hasLostView ? createOwn(Claim.getDefaultInstance(), transaction.getBase()) : null;
   }
 
   /** Returns what an upload without a claim shows of the fallbacks of the first commit. */
-  private Claim.Builder deriveFallbacks(TransactionEntry.Upload upload) {
+  static Claim.Builder deriveFallbacks(Transaction transaction, TransactionEntry.Upload upload) {
     Receipt receipt = Objects.requireNonNullElse(upload.receipt(), Receipt.getDefaultInstance());
     Claim.Builder claim = Claim.newBuilder();
     for (int index : receipt.getFallbackIndexesList()) {

@@ -320,9 +320,18 @@ final class Scenario {
       return send(transaction, SyncRequest.newBuilder());
     }
 
+    /** Sends work of an earlier epoch as an SDK before 0.3.0 does. */
+    Upload sendWithProtocolVersion1(Transaction transaction) {
+      return send(transaction, SyncRequest.newBuilder().setProtocolVersion(1));
+    }
+
     /** Sends work of an earlier epoch as SDK 0.3.0 does. */
-    Upload sendWithReceipt(Transaction transaction, long timestamp) {
-      Receipt receipt = Receipt.newBuilder().setTimestamp(timestamp).build();
+    Upload sendWithReceipt(Transaction transaction, long timestamp, Integer... fallbackIndexes) {
+      Receipt receipt =
+          Receipt.newBuilder()
+              .setTimestamp(timestamp)
+              .addAllFallbackIndexes(List.of(fallbackIndexes))
+              .build();
       return send(
           transaction,
           SyncRequest.newBuilder().putReceipts(transaction.getId().getNonce(), receipt));

@@ -1,0 +1,126 @@
+package io.nomadtree.simulator.checker;
+
+import static io.nomadtree.simulator.checker.Operations.delete;
+import static io.nomadtree.simulator.checker.Operations.ensure;
+import static io.nomadtree.simulator.checker.Operations.insert;
+import static io.nomadtree.simulator.checker.Operations.merge;
+import static io.nomadtree.simulator.checker.Operations.move;
+import static io.nomadtree.simulator.checker.Operations.rename;
+import static io.nomadtree.simulator.checker.Scenario.ACME;
+import static io.nomadtree.simulator.checker.Scenario.ACME_CONTACT;
+import static io.nomadtree.simulator.checker.Scenario.BOLT;
+import static io.nomadtree.simulator.checker.Scenario.BOLT_CONTACT;
+import static io.nomadtree.simulator.checker.Scenario.EAST;
+import static io.nomadtree.simulator.checker.Scenario.TERMS;
+import static io.nomadtree.simulator.checker.Scenario.getEnsuredId;
+
+import com.google.protobuf.ByteString;
+import io.nomadtree.protocol.Operation;
+import io.nomadtree.simulator.checker.Scenario.Upload;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.cartesian.CartesianTest;
+import org.junitpioneer.jupiter.cartesian.CartesianTest.Values;
+
+/** After a restore, a merge of /west/acme forwards a reference to its contact by that name. */
+class ForgedNameLookupTest {
+  private final Scenario scenario = new Scenario();
+  private final Scenario.Device office = scenario.addDevice("office");
+  private final Scenario.Device rep = scenario.addDevice("rep");
+
+  @CartesianTest
+  void lookupWaitsOnlyForAChangeOfItsOwnName(
+      @Values(strings = {"rename", "move", "delete", "sibling"}) String change,
+      @Values(booleans = {false, true}) boolean waits) {
+    ByteString buyer = office.commit(insert(BOLT, "buyer")).getNodeId(0);
+    long cut = mergeAcme(BOLT);
+    Upload lost = addForwarding(rep.send(createReference()), BOLT_CONTACT).commit();
+    office.advanceBase();
+    boolean isSibling = change.equals("sibling");
+    Upload later =
+        isSibling
+            ? office.commit(rename(buyer, "owner"))
+            : office.commit(createChange(change), insert(BOLT, "contact"));
+    scenario.restoreBackup(cut);
+    Upload successor = office.resend(later).commit();
+
+    Upload resend = rep.resend(lost);
+    if (waits) {
+      resend.waitFor(successor.getOperation(0), 0);
+    } else {
+      addForwarding(resend, isSibling ? BOLT_CONTACT : successor.getNodeId(1)).commit();
+    }
+
+    scenario.assertJudged(waits != isSibling);
+  }
+
+  @CartesianTest
+  void changeOfTheHolderWaitsForALaterLookup(
+      @Values(strings = {"rename", "move"}) String change,
+      @Values(booleans = {false, true}) boolean waits) {
+    long cut = mergeAcme(BOLT);
+    Upload lost = office.commit(createChange(change), insert(BOLT, "contact"));
+    Upload later = addForwarding(rep.send(createReference()), lost.getNodeId(1)).commit();
+    scenario.restoreBackup(cut);
+    Upload successor = addForwarding(rep.resend(later), BOLT_CONTACT).commit();
+
+    Upload resend = office.resend(lost);
+    if (waits) {
+      // Without operation 0, the insert finds its name taken, which ends the evaluation.
+      resend.waitFor(successor.getOperation(0), 0);
+    } else {
+      resend.commit();
+    }
+
+    scenario.assertJudged(waits);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void lookupWaitsForTheDeleteOfASurvivorThatWasEnsuredAgain(boolean waits) {
+    ByteString survivor = office.commit(ensure(EAST, "survivor")).getNodeId(0);
+    long cut = scenario.getLastTimestamp();
+    rep.advanceBase();
+    Upload lost = rep.commit(createReference());
+    office.advanceBase();
+    Upload later = office.commit(delete(survivor));
+    scenario.restoreBackup(cut);
+    Upload successor = office.resend(later).commit();
+    office.advanceBase();
+    office.commit(ensure(EAST, "survivor"), ensure(survivor, "contact"));
+    mergeAcme(survivor);
+
+    Upload resend = rep.resend(lost);
+    if (waits) {
+      resend.waitFor(successor.getOperation(0), 0);
+    } else {
+      addForwarding(resend, getEnsuredId(survivor, "contact")).commit();
+    }
+
+    scenario.assertJudged(waits);
+  }
+
+  private long mergeAcme(ByteString survivor) {
+    office.advanceBase();
+    office.commit(merge(ACME, survivor));
+    office.advanceBase();
+    return scenario.getLastTimestamp();
+  }
+
+  /** It writes no fact of the contact, so only the lookup relates it to that node. */
+  private static Operation createReference() {
+    return Operations.repoint(TERMS, "contact", Operations.createLiveReference(ACME_CONTACT));
+  }
+
+  private static Upload addForwarding(Upload upload, ByteString target) {
+    return upload.addRedirect(0, ACME_CONTACT, target);
+  }
+
+  private static Operation createChange(String change) {
+    return switch (change) {
+      case "rename" -> rename(BOLT_CONTACT, "former");
+      case "move" -> move(BOLT_CONTACT, TERMS);
+      default -> delete(BOLT_CONTACT);
+    };
+  }
+}
