@@ -8,6 +8,7 @@ import io.nomadtree.protocol.Verdict;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /** The erasures of a history. Not thread-safe. */
 final class Erasures {
@@ -23,7 +24,7 @@ final class Erasures {
    * Gives {@code entry} the content that the server had to judge, and returns whether that differs
    * from what was sent. Call it once all verdicts are loaded.
    */
-  boolean redactLateWork(TransactionEntry entry) {
+  boolean redactLateWork(TransactionEntry entry, HistoryIndex history) {
     boolean isRedacted = false;
     for (ModelErasure erasure : erasures) {
       Transaction sent = entry.decodeContent();
@@ -32,13 +33,41 @@ final class Erasures {
       if (entry.getTimestamp() > event.getTimestamp()
           && (entry.getTimestamp() > event.getThrough()
               || event.getRedactedOnArrivalList().contains(entry.getId()))
-          && sent.getBase() < event.getTimestamp()
+          && isLate(sent, redacted, event.getTimestamp(), history)
           && !redacted.equals(sent)) {
         entry.replaceContent(redacted.toByteString());
         isRedacted = true;
       }
     }
     return isRedacted;
+  }
+
+  /** A retry that replays a value which {@code redacted} lacks was made from no redacted copy. */
+  private static boolean isLate(
+      Transaction sent, Transaction redacted, long erasureTimestamp, HistoryIndex history) {
+    if (sent.getBase() < erasureTimestamp) {
+      return true;
+    }
+    TransactionEntry first =
+        sent.hasFirstAttempt() ? history.findTransaction(sent.getFirstAttempt()) : null;
+    return first != null
+        && first.decodeContent().getBase() < erasureTimestamp
+        && IntStream.range(0, sent.getOperationsCount())
+            .anyMatch(
+                index ->
+                    sent.getOperations(index).getIsReplayed()
+                        && !sent.getOperations(index).equals(redacted.getOperations(index)));
+  }
+
+  /** Reports each erased operation of a commit whose field no erasure names. */
+  void checkErasedOperations(TransactionEntry entry, Transaction transaction, Findings findings) {
+    for (Operation operation : transaction.getOperationsList()) {
+      if (operation.getIsErased()
+          && erasures.stream().noneMatch(erasure -> erasure.hasErased(operation))) {
+        findings.report(
+            Promise.EXACTLY_ONCE, entry + " has an erased operation on a field without an erasure");
+      }
+    }
   }
 
   /** Returns whether {@code sent} differs from the content of {@code entry} only by erasures. */
@@ -77,8 +106,7 @@ final class Erasures {
   /** Returns whether it is a redacted guard, whose cause the rewritten history no longer shows. */
   boolean isErasedGuard(Operation operation, long base) {
     return erasures.stream()
-        .anyMatch(
-            erasure -> erasure.event().getTimestamp() > base && erasure.isRedactedGuard(operation));
+        .anyMatch(erasure -> erasure.event().getTimestamp() > base && erasure.hasErased(operation));
   }
 
   /** Reports each value that an erasure with {@code timestamp} has left in the current tree. */
@@ -116,7 +144,8 @@ final class Erasures {
     return result;
   }
 
-  private Transaction normalizeContent(Transaction transaction) {
+  /** Returns {@code transaction} without its metadata, and redacted by all erasures. */
+  Transaction normalizeContent(Transaction transaction) {
     Transaction result = transaction.toBuilder().clearMetadata().build();
     for (ModelErasure erasure : erasures) {
       result = erasure.redactTransaction(result);

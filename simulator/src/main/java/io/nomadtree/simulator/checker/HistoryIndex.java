@@ -64,7 +64,7 @@ final class HistoryIndex {
   void redactLateWork(Findings findings) {
     for (List<TransactionEntry> sameId : transactions.values()) {
       for (TransactionEntry entry : sameId) {
-        if (erasures.redactLateWork(entry)) {
+        if (erasures.redactLateWork(entry, this)) {
           views.remove(entry.getId());
           findings.addCount(Findings.Counter.REDACTED_TRANSACTIONS, 1);
         }

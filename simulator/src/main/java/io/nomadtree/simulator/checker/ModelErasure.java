@@ -53,8 +53,8 @@ record ModelErasure(ErasureEvent event, Set<ByteString> nodes, long rewrittenTim
             .anyMatch(access -> erasesField(access.nodeId(), access.field()));
   }
 
-  boolean isRedactedGuard(Operation operation) {
-    if (!operation.getIsErased()) {
+  boolean hasErased(Operation operation) {
+    if (!operation.getIsErased() || !FieldOperation.isFieldOperation(operation)) {
       return false;
     }
     FieldOperation access = FieldOperation.of(operation);

@@ -86,6 +86,7 @@ final class Replay {
 
       if (entry.isCommitted()) {
         orderChecker.checkCommit(entry, transaction);
+        history.getErasures().checkErasedOperations(entry, transaction, findings);
         freshness.observeCommit(entry, () -> verdictChecker.replayTransaction(chain));
       } else {
         verdictChecker.replayTransaction(chain);

@@ -41,11 +41,17 @@ final class RetryChecker {
     }
   }
 
-  private static boolean hasInOrder(TransactionEntry attempt, List<Message> patterns) {
+  /** A retry can be redacted although its attempt was decided before the erasure. */
+  private boolean hasInOrder(TransactionEntry attempt, List<Message> patterns) {
+    Transaction content = attempt.decodeContent();
+    Transaction redacted = history.getErasures().normalizeContent(content);
     int matchCount = 0;
-    for (Operation operation : attempt.decodeContent().getOperationsList()) {
-      if (matchCount < patterns.size()
-          && createPattern(operation).equals(patterns.get(matchCount))) {
+    for (int index = 0;
+        index < content.getOperationsCount() && matchCount < patterns.size();
+        index++) {
+      Message pattern = patterns.get(matchCount);
+      if (createPattern(content.getOperations(index)).equals(pattern)
+          || createPattern(redacted.getOperations(index)).equals(pattern)) {
         matchCount++;
       }
     }

@@ -24,6 +24,8 @@ import io.nomadtree.simulator.checker.Scenario.Upload;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.cartesian.CartesianTest;
+import org.junitpioneer.jupiter.cartesian.CartesianTest.Values;
 
 /** Wrong verdicts and reads that an erasure of the phone number of /west/acme must not excuse. */
 class ForgedErasureTest {
@@ -141,6 +143,98 @@ class ForgedErasureTest {
     rep.recorder.recordVerdicts(VerdictBatch.newBuilder().addVerdicts(refused.verdict).build());
 
     scenario.assertJudged(!foundValue.equals("other"));
+  }
+
+  @CartesianTest
+  void requiresALateWriteToKeepANewerValue(
+      @Values(strings = {"set", "max", "add"}) String kind,
+      @Values(strings = {"keeps", "removes", "isRefused"}) String outcome) {
+    erasePhone();
+    office.advanceBase();
+    Upload entry = office.commit(set(ACME, "phone", "2"));
+
+    Upload late =
+        rep.send(
+            switch (kind) {
+              case "set" -> set(ACME, "phone", "3");
+              case "max" -> Operations.max(ACME, "phone", "3");
+              default -> Operations.add(ACME, "phone", 3);
+            });
+    if (outcome.equals("isRefused")) {
+      late.refuse(VALUE_CHANGED, entry.getOperation(0));
+    } else {
+      late.commit();
+    }
+
+    readPhone(outcome.equals("removes") ? "" : "2");
+    scenario.assertJudged(outcome.equals("keeps"));
+  }
+
+  @Test
+  void reportsALateWriteThatCommitsOnADeletedNode() {
+    erasePhone();
+    office.commit(delete(ACME));
+
+    rep.commit(set(ACME, "phone", "3"));
+
+    scenario.assertJudged(false);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void requiresALateAdditionWithBoundsToRunItsFallback(boolean runsFallback) {
+    erasePhone();
+
+    Upload late =
+        rep.send(
+            Operations.insert(TERMS, "4711"),
+            Operations.addFallback(
+                Operations.addWithin(ACME, "phone", 1, "0", ""),
+                set(scenario.getNextInsertedId(0), "status", "backorder")));
+    (runsFallback ? late.addFallbackIndex(1) : late).commit();
+
+    scenario.assertJudged(runsFallback);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"phone", "stock"})
+  void reportsACommittedOperationThatIsErasedWithoutAnErasure(String field) {
+    erasePhone();
+
+    rep.commit(Operations.add(ACME, field, 0).toBuilder().setIsErased(true).build());
+
+    scenario.assertJudged(field.equals("phone"));
+  }
+
+  @CartesianTest
+  void requiresAReplayOfLateWorkToLoseTheValue(
+      @Values(booleans = {true, false}) boolean isRefusedBeforeErasure,
+      @Values(booleans = {true, false}) boolean hasValue) {
+    office.commit(set(ACME, "phone", null));
+    office.advanceBase();
+    rep.advanceBase();
+    Scenario.Device clerk = scenario.addDevice("clerk");
+    if (!isRefusedBeforeErasure) {
+      erasePhone();
+    }
+    Upload refused = scenario.refuseAfter(clerk, rep, set(ACME, "phone", "3"));
+    if (isRefusedBeforeErasure) {
+      erasePhone();
+    }
+    rep.advanceBase();
+
+    rep.send(rep.saveRetry(refused, Scenario.listReplayedOperations(refused).subList(0, 2)))
+        .commit();
+
+    readPhone(hasValue ? "3" : "");
+    scenario.assertJudged(!hasValue);
+  }
+
+  /** An empty {@code phone} means no value. */
+  private void readPhone(String phone) {
+    readAcme(
+        scenario.getLastTimestamp(),
+        phone.isEmpty() ? new Field[] {STOCK} : new Field[] {createField("phone", phone), STOCK});
   }
 
   private long removePhone() {
