@@ -7,5 +7,5 @@
   The session's lock only spares a standby the work, and no longer counts once the state is a minute old. A timeout of a lock is repeated.
 - **The ID** is a MAC under the secret of the idempotency keys, which every restore already keeps. A new stored ID would have needed a key space, a log entry and a place in backups and archives.
   A restore to a cut before the first use of that secret gets another ID, so the mirror asks for `--recopy`.
-- **Cost:** three more statements in each SQL transaction; not measured. The state table gets a column at the first run, which trusts the cluster if it has one of the sampled rows.
+- **Cost:** three more statements in each SQL transaction; not measured. The state table gets a column at the first run, which [checks the cluster by sampled rows](mirror-misjudges-cluster-of-former-tables.md).
 - **Test:** `MirrorTest.appliesNothingTwiceAfterAnotherMirrorHasTakenOver`, `refusesAnotherCluster` and `continuesTheTablesOfTheFormerRelease`.

@@ -202,16 +202,38 @@ public final class Mirror {
     }
     // Release 0.4.0 has stored no ID, so the rows must show the cluster.
     List<String> sampleIds = schema.listSampleIds(mapping);
-    for (String id : sampleIds) {
-      if (!client.get("/v1/nodes", Map.of("node", id, "depth", 0)).get("nodes").isEmpty()) {
+    List<String> missingIds;
+    try {
+      // An ensured node has the same ID in every cluster, so one node proves nothing.
+      missingIds = listMissingNodes(client, sampleIds, stored.timestamp(), stored.epoch());
+    } catch (NomadtreeException e) {
+      if (e.getCode() != ErrorCode.HISTORY_PRUNED) {
+        throw e;
+      }
+      // Some of the nodes can have been deleted since.
+      missingIds = listMissingNodes(client, sampleIds, "latest", latestPage.epoch());
+      if (missingIds.size() < sampleIds.size()) {
         return;
       }
     }
-    if (!sampleIds.isEmpty()) {
+    if (!missingIds.isEmpty()) {
       throw new IOException(
           "this cluster lacks the mirrored nodes %s; use --recopy if it is the right one"
-              .formatted(sampleIds));
+              .formatted(missingIds));
     }
+  }
+
+  private static List<String> listMissingNodes(
+      JsonClient client, List<String> ids, String timestamp, String epoch)
+      throws IOException, InterruptedException {
+    List<String> missingIds = new ArrayList<>();
+    for (String id : ids) {
+      Map<String, Object> query = Map.of("node", id, "at", timestamp, "epoch", epoch, "depth", 0);
+      if (client.get("/v1/nodes", query).get("nodes").isEmpty()) {
+        missingIds.add(id);
+      }
+    }
+    return missingIds;
   }
 
   private static void checkClusterId(String expectedId, FeedPage page) throws IOException {

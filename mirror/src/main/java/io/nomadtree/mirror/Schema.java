@@ -40,15 +40,33 @@ record Schema(Database database) {
     // The server must notice a mirror whose machine has failed, or its transaction stays for hours.
     database.execute(
         "SET tcp_keepalives_idle = 10; SET tcp_keepalives_interval = 5; SET tcp_keepalives_count = 4");
-    boolean hasWriter =
-        !database.evaluateCondition(
-                "pg_try_advisory_lock(hashtext('%s'))".formatted(getStateTable()))
-            && hasStateTable()
-            && database.evaluateCondition(
-                "updated_at > clock_timestamp() - interval '%d s' FROM %s"
-                    .formatted(TAKEOVER_SECONDS, getStateTable()));
+    boolean hasWriter = !tryLockSession() && !canTakeOver();
     database.commit();
     return hasWriter;
+  }
+
+  /** Takes both locks of the session. The second shows that their holder compares the cursor. */
+  private boolean tryLockSession() throws SQLException {
+    boolean isLocked =
+        database.evaluateCondition(
+            "pg_try_advisory_lock(hashtext('%s'))".formatted(getStateTable()));
+    if (isLocked) {
+      database.execute("SELECT pg_advisory_lock(hashtext('%s'), 1)".formatted(getStateTable()));
+    }
+    return isLocked;
+  }
+
+  /**
+   * Returns whether the holder of the session's locks is late, and would notice another writer. A
+   * mirror of release 0.4.0 would apply the same events again, and has only the first lock.
+   */
+  private boolean canTakeOver() throws SQLException {
+    return !database.evaluateCondition(
+            "pg_try_advisory_xact_lock_shared(hashtext('%s'), 1)".formatted(getStateTable()))
+        && !(hasStateTable()
+            && database.evaluateCondition(
+                "updated_at > clock_timestamp() - interval '%d s' FROM %s"
+                    .formatted(TAKEOVER_SECONDS, getStateTable())));
   }
 
   /**

@@ -20,7 +20,9 @@ import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -206,6 +208,28 @@ class MirrorTest {
         .containsExactly("100");
   }
 
+  @Test
+  void neverTakesOverFromAMirrorOfTheFormerRelease() throws Exception {
+    Path mapping = writeMapping(WHOLE_TREE);
+    runMirror(mapping).assertSuccess();
+    postgres.queryRows("UPDATE nomadtree.nomadtree_mirror SET updated_at = '2000-01-01'");
+
+    try (Connection former = postgres.openConnection();
+        Statement statement = former.createStatement()) {
+      statement.execute("SELECT pg_advisory_lock(hashtext('\"nomadtree\".\"nomadtree_mirror\"'))");
+      startMirror(mapping);
+      commit(tx -> tx.insert(NodeId.ROOT, "acme", Map.of()));
+      waitUntil(
+          () ->
+              readLog().contains("waiting for the other mirror")
+                  || !readRows("nomadtree.every").isEmpty());
+
+      assertThat(readRows("nomadtree.every")).isEmpty();
+    }
+
+    waitUntilMirrored();
+  }
+
   private static void sendSignal(String name, Process process) throws Exception {
     String command = "kill -%s %d".formatted(name, process.pid());
     assertThat(new ProcessBuilder("sh", "-c", command).start().waitFor()).isZero();
@@ -228,6 +252,32 @@ class MirrorTest {
                 .get("/v1/feed", Map.of())
                 .get("clusterId")
                 .asText());
+  }
+
+  @Test
+  void continuesTheTablesOfTheFormerReleaseAfterAllTheirNodesAreDeleted() throws Exception {
+    Path mapping = writeMapping(WHOLE_TREE);
+    commit(tx -> tx.insert(NodeId.ROOT, "deleted", Map.of()));
+    runMirror(mapping).assertSuccess();
+    postgres.queryRows("ALTER TABLE nomadtree.nomadtree_mirror DROP cluster_id");
+    commit(tx -> tx.delete(tx.resolve("/deleted")));
+
+    assertThat(runMirror(mapping).assertSuccess()).doesNotContain("copying a snapshot");
+
+    assertThat(readRows("nomadtree.every")).isEmpty();
+  }
+
+  @Test
+  void refusesAClusterThatSharesOnlyAnEnsuredNodeWithTheTablesOfTheFormerRelease()
+      throws Exception {
+    Path mapping = writeMapping(WHOLE_TREE);
+    commit(tx -> tx.ensure(NodeId.ROOT, "shared"));
+    runMirror(mapping).assertSuccess();
+    postgres.queryRows("ALTER TABLE nomadtree.nomadtree_mirror DROP cluster_id");
+    postgres.queryRows(
+        "INSERT INTO nomadtree.every (id) VALUES ('00000000000000005f3366feee7b884700000001')");
+
+    runMirror(mapping).assertFailure(1, "lacks the mirrored nodes");
   }
 
   @Test

@@ -62,11 +62,15 @@ final class PostgresServer {
     runProgram("pg_ctl", "stop", "-w", "-m", "immediate");
   }
 
+  Connection openConnection() throws SQLException {
+    return DriverManager.getConnection(
+        "jdbc:postgresql://127.0.0.1:" + port + "/postgres?user=mirror");
+  }
+
   /** Returns each row with "|" between its cells. */
   List<String> queryRows(String query) throws SQLException {
-    String url = "jdbc:postgresql://127.0.0.1:" + port + "/postgres?user=mirror";
     List<String> rows = new ArrayList<>();
-    try (Connection connection = DriverManager.getConnection(url);
+    try (Connection connection = openConnection();
         Statement statement = connection.createStatement();
         ResultSet result = statement.execute(query) ? statement.getResultSet() : null) {
       while (result != null && result.next()) {
