@@ -261,6 +261,9 @@ class BulkActionsTest extends OfficeTestBase {
 
     assertThat(runBulk("retry", ",'businessKey':'reassigned'").at("/results/0/message").asText())
         .contains("NOT_AUTHORIZED");
+    admin.post("/v1/devices/update", "{'subject':'%s','action':'RETIRE'}", author);
+    assertThat(runBulk("retry", ",'businessKey':'reassigned'").at("/results/0/message").asText())
+        .contains("NOT_AUTHORIZED");
   }
 
   @Test

@@ -83,8 +83,9 @@ public final class GrantHistory {
   /** Returns the grants of the store's last sync, with or without a download. */
   public static RecordedGrants getNewestGrants(DeviceRecordOrBuilder device) {
     RecordedGrants downloaded = device.getGrantsList().getLast();
-    return !downloaded.getIsEnded()
-            && getArrival(device.getLastSyncGrants()) > getArrival(downloaded)
+    return device.hasLastSyncGrants()
+            && (downloaded.getIsEnded()
+                || getArrival(device.getLastSyncGrants()) > getArrival(downloaded))
         ? device.getLastSyncGrants()
         : downloaded;
   }

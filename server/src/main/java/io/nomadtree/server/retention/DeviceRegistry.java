@@ -6,6 +6,7 @@ import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.ReplicaStatus;
 import io.nomadtree.protocol.UpdateDeviceRequest;
 import io.nomadtree.server.commit.Coordinator;
+import io.nomadtree.server.commit.GrantHistory;
 import io.nomadtree.server.inspection.DeviceLister;
 import io.nomadtree.server.proto.DeviceRecord;
 import io.nomadtree.server.proto.PinsRequest;
@@ -147,11 +148,14 @@ public final class DeviceRegistry {
             Messages.load(DeviceRecord.parser(), leadership.getState().getStore(), deviceKey));
     RecordedGrants.Builder ended =
         RecordedGrants.newBuilder().setSince(device.getGrants(0).getSince()).setIsEnded(true);
+    DeviceRecord.Builder retired = device.toBuilder().clearGrants().addGrants(ended);
+    // Without these, the office's retries would get the older grants of their uploads.
+    RecordedGrants newest = GrantHistory.getNewestGrants(device);
+    if (!newest.getIsEnded()) {
+      retired.setLastSyncGrants(newest);
+    }
     ShardEntry.Builder entry = ShardEntry.newBuilder();
-    ShardState.addPut(
-        entry.getWritesBuilder(),
-        deviceKey,
-        device.toBuilder().clearGrants().addGrants(ended).build());
+    ShardState.addPut(entry.getWritesBuilder(), deviceKey, retired.build());
     return leadership.append(entry);
   }
 }
