@@ -15,6 +15,7 @@ import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.Verdict;
 import io.nomadtree.protocol.VerdictStatus;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -190,17 +191,27 @@ public final class TransactionRedactor {
    * like its write in the tree. A later one names a member, or a duplicate that was no member.
    */
   private boolean erasesField(int index, ByteString encodedNode, String field) {
-    Stream<ByteString> targets =
+    List<ByteString> targets =
         verdict.getRedirectsList().stream()
             .filter(
                 redirect ->
                     verdict.getTimestamp() <= redaction.getThrough()
                         && redirect.getOperationIndex() == index
                         && redirect.getFrom().equals(encodedNode))
-            .map(Redirect::getTo);
-    return Stream.concat(Stream.of(encodedNode), targets)
+            .map(Redirect::getTo)
+            .toList();
+    // The amount is part of the target's value, so the feed must report it while that stays.
+    boolean belongsToTarget = !targets.isEmpty() && isAppliedAddition(index);
+    return Stream.concat(
+            belongsToTarget ? Stream.empty() : Stream.of(encodedNode), targets.stream())
         .map(TransactionRedactor::toNode)
         .anyMatch(node -> node != null && erasesField(node, field));
+  }
+
+  private boolean isAppliedAddition(int index) {
+    return verdict.getStatus() == VerdictStatus.COMMITTED
+        && transaction.getOperations(index).hasAdd()
+        && !verdict.getFallbackIndexesList().contains(index);
   }
 
   private boolean erasesField(NodeId node, String field) {

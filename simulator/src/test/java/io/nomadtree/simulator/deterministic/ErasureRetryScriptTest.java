@@ -6,6 +6,7 @@ import io.nomadtree.client.Retry;
 import io.nomadtree.client.TransactionBuilder;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Resolutions;
+import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.protocol.VerdictStatus;
 import io.nomadtree.server.proto.ErasureDocument;
@@ -147,6 +148,20 @@ class ErasureRetryScriptTest extends ErasureTestBase {
                 .getAdd()
                 .getDelta())
         .isEqualTo("77");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void redactsAForwardedAdditionOnlyWithItsSurvivor(boolean erasesSurvivor) {
+    TransactionId addition = queue(tx -> tx.add(customer, "balance", 77));
+    commit(office, tx -> tx.merge(customer, bolt));
+    assertThat(getVerdict(rep, addition).getStatus()).isEqualTo(VerdictStatus.COMMITTED);
+
+    complete(operator.erase(erasesSurvivor ? bolt : customer, "balance"));
+
+    Transaction retained = rep.copyStore().findEntry(addition.getNonce()).transaction();
+    assertThat(retained.getOperations(0).getIsErased()).isEqualTo(erasesSurvivor);
+    assertThat(getFields(office, bolt).containsKey("balance")).isEqualTo(!erasesSurvivor);
   }
 
   private TransactionId queue(Consumer<TransactionBuilder> body) {
