@@ -5,3 +5,5 @@
   `IndexedDbCache` waited for the transaction first, and so reported the library's generic abort. That open kept all data, but did not try the key's other copies.
 - **Fix:** a generic abort gives way to the request's error. It costs nothing.
 - **Test:** that file. The order of the two events cannot be forced, so it shows the bug only now and then.
+
+Before the fix, 6 of 1,500 reads of a missing file gave `AbortError`. "each read of a missing file reports that cause" in `browser-missing-files.test.ts` repeats that loop.

@@ -118,6 +118,32 @@ test.for([0, 11])(
   },
 );
 
+// About one read in 250 fails before its transaction has an error.
+test("each read of a missing file reports that cause", async () => {
+  const { runBrowser, hideFiles } = await createProfile();
+  await runBrowser((page) =>
+    page.evaluate(
+      (text) =>
+        new sdk.IndexedDbCache("large").write(new Map([["0", new TextEncoder().encode(text)]])),
+      LARGE_TEXT,
+    ),
+  );
+  await hideFiles();
+
+  const names = await runBrowser((page) =>
+    page.evaluate(async () => {
+      const cache = new sdk.IndexedDbCache("large");
+      const found = new Set<string>();
+      for (let index = 0; index < 1500; index++) {
+        await cache.readRange("0", "1").catch((error: unknown) => found.add((error as Error).name));
+      }
+      return [...found];
+    }),
+  );
+
+  expect(names).toEqual(["NotReadableError"]);
+});
+
 test("a migration keeps the earlier database until its large values are readable", async () => {
   const { runBrowser, hideFiles, restoreFiles } = await createProfile();
   const records = { "entry/1": btoa("small"), "entry/2": LARGE_TEXT };

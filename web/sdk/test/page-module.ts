@@ -3,8 +3,9 @@ import initSqlite from "@sqlite.org/sqlite-wasm";
 import { deleteDB, openDB } from "idb";
 import { IndexedDbStorage } from "../src/browser.js";
 import { Device, type ClientOptions, type NodeId } from "../src/index.js";
+import { IndexedDbCache } from "../src/store/browser/indexed-db-cache.js";
 
-export { Device, IndexedDbStorage };
+export { Device, IndexedDbCache, IndexedDbStorage };
 
 let sqlite: ReturnType<typeof initSqlite> | undefined;
 
