@@ -190,21 +190,25 @@ public final class Coordinator {
   }
 
   /**
-   * Completes once each attempt that can have drawn timestamps by now has been aborted, or has its
-   * decision in the store.
+   * Completes once each attempt that can have drawn a timestamp up to {@code timestamp} has been
+   * aborted, or has its decision in the store. One that still waits for a lock draws later ones.
    */
-  CompletableFuture<Void> awaitRunningAttempts() {
+  CompletableFuture<Void> awaitRunningAttempts(long timestamp) {
     CompletableFuture<Void> ended = new CompletableFuture<>();
     Set<AttemptKey> attempts = new HashSet<>(runningAttempts.keySet());
     attempts.removeAll(rehearsals);
-    awaitAttempts(attempts, 0, ended);
+    awaitAttempts(attempts, timestamp, 0, ended);
     return ended;
   }
 
   /** Polls, so that the commit path has no waiters to look for. */
   private void awaitAttempts(
-      Set<AttemptKey> attempts, long waitedMillis, CompletableFuture<Void> ended) {
-    attempts.retainAll(runningAttempts.keySet());
+      Set<AttemptKey> attempts, long timestamp, long waitedMillis, CompletableFuture<Void> ended) {
+    attempts.removeIf(
+        key -> {
+          Attempt attempt = runningAttempts.get(key);
+          return attempt == null || attempt.pushAbove(timestamp) > timestamp;
+        });
     if (attempts.isEmpty()) {
       ended.complete(null);
     } else if (waitedMillis >= WAIT_TIMEOUT_MILLIS) {
@@ -213,7 +217,7 @@ public final class Coordinator {
               "an earlier commit on shard " + leadership.getShardId() + " is still undecided"));
     } else {
       leadership.schedule(
-          () -> awaitAttempts(attempts, waitedMillis + POLL_INTERVAL_MILLIS, ended),
+          () -> awaitAttempts(attempts, timestamp, waitedMillis + POLL_INTERVAL_MILLIS, ended),
           POLL_INTERVAL_MILLIS);
     }
   }

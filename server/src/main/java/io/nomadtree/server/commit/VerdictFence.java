@@ -30,7 +30,8 @@ public final class VerdictFence {
     if (timestamp <= closedThrough) {
       return CompletableFuture.completedFuture(null);
     }
-    return CompletableFuture.allOf(gate.admit(timestamp), coordinator.awaitRunningAttempts())
+    return CompletableFuture.allOf(
+            gate.admit(timestamp), coordinator.awaitRunningAttempts(timestamp))
         .thenRunAsync(
             () -> closedThrough = Math.max(closedThrough, timestamp), leadership.getExecutor());
   }

@@ -2,6 +2,7 @@ package io.nomadtree.simulator.deterministic;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.nomadtree.client.Bounds;
 import io.nomadtree.client.Fallback;
 import io.nomadtree.client.TransactionBuilder;
@@ -13,6 +14,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
 import org.junit.jupiter.api.Test;
@@ -87,6 +89,30 @@ class LockFairnessScriptTest extends ScriptedTestBase {
     orders.runFor(4000);
 
     assertCommits(orders, tx -> tx.set(product, "price", 11));
+  }
+
+  /** The archive closes its ranges with the same fence as the feed. */
+  @Test
+  void feedPassesOrdersThatWaitForALock() {
+    NodeId product = createProducts(1, 1).getFirst();
+    NodeId account = insertOnShard(2, west);
+    commit(office, tx -> tx.set(account, "balance", 100));
+    OrderStream orders =
+        startOrders(
+            90,
+            (tx, _) -> {
+              checkPrice(tx, product);
+              Fallback hold = Fallback.set(tx.insert(account, "", Map.of()), "status", "hold");
+              tx.add(account, "balance", 10, Bounds.atMost(100), hold);
+            });
+    simulation.getNetwork().setMinLatencyMillis(4 * LATENCY_MILLIS);
+    orders.runFor(15_000);
+
+    CompletableFuture<JsonNode> page = cluster.getOffice(1).call("GET /v1/feed", "{}");
+    orders.runFor(2000);
+
+    assertThat(page).isCompleted();
+    assertThat(page.join().get("events")).isNotEmpty();
   }
 
   /** Each order locks a few of the products and accounts, which are on all shards. */
