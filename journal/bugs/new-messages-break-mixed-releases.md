@@ -8,4 +8,4 @@
 - **Cost:** mixed nodes do not prefetch prices for each other, and large JSON deletes are as slow as in 0.4.0 until the upgrade is final.
 - **Open:** the map learns of a rollback within about a second. A delete from a new SDK in that time can reach the inbox as `invalid`.
 - **Test:** `ClusterVersionScriptTest`. The two replies have no test in CI, which builds no earlier release.
-- **A fault of the first fix:** a node that restarted before it had the first map took all nodes for release 0.4.0, so a restore into a new cluster failed (seed 4 of `ArchiveSimulationTest`). Without a map, a node now states its own version as supported.
+- **A fault of the first fix:** a node that restarted before it had the first map took all nodes for release 0.4.0, so a restore into a new cluster failed (seed 4 of `ArchiveSimulationTest`). Stating its own version as supported still failed seed 12, which needed the active one. Without a map the version is now unknown, and a request that depends on it gets `UNAVAILABLE`.

@@ -87,6 +87,7 @@ public final class BackupService {
     }
     ClusterVersion version = router.getClusterVersion();
     if (request.hasReadState()) {
+      version.requireKnown();
       int supported = Math.max(version.active(), version.supported());
       return callOwner(router, request)
           .thenApply(
@@ -97,6 +98,7 @@ public final class BackupService {
                       .build());
     }
     if (request.hasBeginBackup()) {
+      version.requireKnown();
       if (version.isActive(ClusterVersion.RELEASE_0_5)) {
         BackupFormat.checkVersions(
             Math.max(request.getFormatVersion(), request.getMaxStoredVersion()),

@@ -14,12 +14,24 @@ public record ClusterVersion(int active, int supported) {
   /** The version that release 0.5.0 adds. */
   public static final int RELEASE_0_5 = 1;
 
+  /** Of a node that has no cluster map yet. */
+  public static final ClusterVersion UNKNOWN = new ClusterVersion(0, -1);
+
+  /** Throws {@code UNAVAILABLE} for {@link #UNKNOWN}. */
+  public void requireKnown() {
+    if (equals(UNKNOWN)) {
+      throw Futures.createUnavailable(
+          "this node has no cluster map yet, and so no cluster version");
+    }
+  }
+
   public boolean isActive(int version) {
     return active >= version;
   }
 
-  /** Throws {@code UNSUPPORTED_VERSION} unless {@code version} is active. */
+  /** Throws {@code UNSUPPORTED_VERSION} if {@code version} is known to be inactive. */
   public void requireActive(int version, String operation) {
+    requireKnown();
     if (!isActive(version)) {
       throw new NomadtreeException(
           ErrorCode.UNSUPPORTED_VERSION,

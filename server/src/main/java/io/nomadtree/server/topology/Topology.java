@@ -84,11 +84,8 @@ public final class Topology {
     router =
         new ShardRouter(
             node.getId(), ClusterMaps.toShardMap(map), node.environment(), node.transport());
-    // The founding map has no node's release.
     router.setClusterVersion(
-        map.getVersion() == 0
-            ? new ClusterVersion(0, getMaxClusterVersion())
-            : ClusterVersions.getVersion(map));
+        map.getVersion() == 0 ? ClusterVersion.UNKNOWN : ClusterVersions.getVersion(map));
     announce(map);
     if (node.foundsCluster() && node.replication().listStoredGroupIds().isEmpty()) {
       announceFoundingVersion();

@@ -13,7 +13,6 @@ import io.nomadtree.protocol.SyncRequest;
 import io.nomadtree.server.auth.Principal;
 import io.nomadtree.server.proto.ClusterChange;
 import io.nomadtree.server.retention.RetentionPolicy;
-import io.nomadtree.server.rpc.ClusterVersion;
 import io.nomadtree.server.rpc.Futures;
 import io.nomadtree.server.simulation.Simulation;
 import io.nomadtree.server.topology.ClusterVersions;
@@ -85,7 +84,7 @@ class ClusterVersionScriptTest {
   }
 
   @Test
-  void supportsItsOwnVersionAfterARestartBeforeTheFirstMap() {
+  void knowsNoVersionAfterARestartBeforeTheFirstMap() {
     Simulation other = new Simulation(2);
     SimulatedCluster founded = new SimulatedCluster(other, 3, 3, RetentionPolicy.DEFAULT);
     other.getNetwork().isolate(1);
@@ -95,8 +94,8 @@ class ClusterVersionScriptTest {
 
     Topology topology = founded.findNode(founded.getUrls().getFirst()).getTopology();
     assertThat(topology.getMap().getVersion()).isZero();
-    assertThat(topology.getRouter().getClusterVersion())
-        .isEqualTo(new ClusterVersion(0, ClusterVersions.MAX_VERSION));
+    assertThatThrownBy(() -> topology.getRouter().getClusterVersion().requireActive(1, "a test"))
+        .matches(error -> Futures.toError(error).isTransient());
   }
 
   @Test
