@@ -46,6 +46,20 @@ Models that tested release 0.4.0 wrote 39 scripts against erasures. They have si
 
 Rule 6 adds kinds of links, and rule 1 filters whatever they find. So a new link cannot reach a live node. Rule 3 gives rule 5 one thing to do at the commit: treat the operation as erased.
 
+### What rules 3, 5 and 6 mean in the remaining cases
+
+These were also written before their code.
+
+| Rule | Case | Rejected |
+|---|---|---|
+| 3 | **An erased source confirms any copy of earlier work.** A `copyOf` rule still needs the source to be live, readable and at a matching path, in which an erased name matches any name. Earlier work has a first attempt whose base is below `through` | A hash of the value, which confirms guesses. Keeping the value until all devices have synced, which delays `history` for weeks |
+| 5 | **The home shard decides whether a copy is late.** A retry is late unless its author read a redacted attempt, and no attempt was redacted for a node to which the retry is redirected. A revert names the erasures that its plan has waited for, and is planned again if the shard has another | Redacting the revert: it creates a deleted node again under a new ID, which is no member |
+| 5 | **Work that reopens an erasure is logged before its verdict is sent,** on its home shard, which reports it until a sweep has passed it | Waiting for the root in the sync |
+| 6 | **A failed attempt's node also stands for the node to which its last retry was redirected.** A dismissal loses its business key with the work that it dismisses | The redirects of all attempts: a redirect that a later one has corrected would erase another customer's value |
+| 6 | **A tombstone is the proof of a merge.** The rewrite reads all tombstones, and the report lists each duplicate that the search from the survivor has not found | Making it a member then: its seals and its descendants were not checked |
+| 6 | **What the cluster cannot delete or wait for is listed:** a bucket's versions, and the stores whose records a restore has lost | Deleting versions, which are the operator's protection against a compromised cluster. Inventing device records, which carry pins and grants |
+| 5 | **A restore that loses the delete keeps its effect on late work.** Earlier work that had not committed cannot put a node below an erased one | Repeating the delete: at the cut the subtree can hold accounts that were moved out later, and resent orders need their parents |
+
 ## A rewrite in steps
 
 Release 0.4.0 logged the erasure, and each replica rewrote whole partitions and dropped their indexes while it applied that entry.

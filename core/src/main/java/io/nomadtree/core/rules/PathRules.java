@@ -105,6 +105,13 @@ final class PathRules {
     return namedChildren.isEmpty() ? otherChild : namedChildren.getOrDefault(name, otherChild);
   }
 
+  /** Returns the rules of the children with any name. */
+  List<PathRules> listChildren() {
+    List<PathRules> children = new ArrayList<>(namedChildren.values());
+    children.add(otherChild);
+    return children;
+  }
+
   @Nullable FieldEntry findField(String name) {
     return fieldsByName.get(name);
   }

@@ -272,7 +272,8 @@ public final class RuleChecker {
             ? tree.findSource(NodeId.of(reference.getNode()), copy.getField(), timestamp)
             : null;
     RuleTree.Position position = source == null ? null : source.position();
-    return position != null && !tree.mayReadSource(position, timestamp);
+    return position != null
+        && !tree.mayReadSource(NodeId.of(reference.getNode()), position, timestamp);
   }
 
   private boolean isCopy(FieldConstraint constraint, Value value, Reference reference) {
@@ -295,15 +296,16 @@ public final class RuleChecker {
   private boolean matchesSource(
       FieldConstraint constraint, Value value, Reference reference, long timestamp) {
     String field = constraint.field.getCopyOf().getField();
-    RuleTree.Source source = tree.findSource(NodeId.of(reference.getNode()), field, timestamp);
+    NodeId node = NodeId.of(reference.getNode());
+    RuleTree.Source source = tree.findSource(node, field, timestamp);
     if (source == null) {
       return true;
     }
     RuleTree.Position position = source.position();
     // The grant comes first, so that the result confirms no guess of a hidden value.
     if (position == null
-        || !tree.mayReadSource(position, timestamp)
-        || !Values.areEqual(source.value(), value)) {
+        || !tree.mayReadSource(node, position, timestamp)
+        || !(Values.areEqual(source.value(), value) || tree.isValueErased(node, field))) {
       return false;
     }
     if (timestamp != sourceTimestamp) {
@@ -311,7 +313,10 @@ public final class RuleChecker {
       sourceLocator.clearCache();
     }
     PathRules rules = sourceLocator.findChildRules(position.parent(), position.name());
-    return rules == null || rules.isSourceOf(constraint.field);
+    return rules == null
+        || rules.isSourceOf(constraint.field)
+        || sourceLocator.listPossibleRules(node, position, tree::isNameErased).stream()
+            .anyMatch(possible -> possible.isSourceOf(constraint.field));
   }
 
   private void checkSameRules(NodeId node, PathRules rules, PathRules destination) {

@@ -1,10 +1,16 @@
 package io.nomadtree.core.rules;
 
 import io.nomadtree.core.NodeId;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the rules at the paths of nodes. Not thread-safe. */
@@ -46,6 +52,34 @@ final class RuleLocator {
   @Nullable PathRules findParentRules(NodeId parent) {
     PathRules rules = findCached(parent);
     return rules != null ? rules : resolvePath(parent);
+  }
+
+  /**
+   * Returns the rules that {@code node} can have at {@code position}, if each node that {@code
+   * hasAnyName} accepts can have any name. The result is empty if the path is unknown.
+   */
+  Set<PathRules> listPossibleRules(
+      NodeId node, RuleTree.Position position, Predicate<NodeId> hasAnyName) {
+    Set<NodeId> visited = new HashSet<>();
+    Deque<Function<PathRules, List<PathRules>>> steps = new ArrayDeque<>();
+    for (NodeId current = node; !current.isRoot(); ) {
+      RuleTree.Position step = steps.isEmpty() ? position : tree.findPosition(current);
+      if (step == null || !visited.add(current)) {
+        return new HashSet<>();
+      }
+      steps.push(
+          hasAnyName.test(current)
+              ? PathRules::listChildren
+              : rules -> List.of(rules.getChild(step.name())));
+      current = step.parent();
+    }
+    Set<PathRules> possible = Set.of(root);
+    for (Function<PathRules, List<PathRules>> step : steps) {
+      Set<PathRules> children = new HashSet<>();
+      possible.forEach(rules -> children.addAll(step.apply(rules)));
+      possible = children;
+    }
+    return possible;
   }
 
   private @Nullable PathRules findCached(NodeId node) {

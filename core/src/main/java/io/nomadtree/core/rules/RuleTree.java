@@ -51,8 +51,18 @@ public interface RuleTree {
   /**
    * Returns whether the author may read a source that had {@code position} at {@code timestamp}.
    */
-  default boolean mayReadSource(Position position, long timestamp) {
+  default boolean mayReadSource(NodeId source, Position position, long timestamp) {
     return true;
+  }
+
+  /** Returns whether an erasure has removed the values of {@code field} since the work was made. */
+  default boolean isValueErased(NodeId node, String field) {
+    return false;
+  }
+
+  /** Returns whether an erasure has replaced the names of {@code node} since the work was made. */
+  default boolean isNameErased(NodeId node) {
+    return false;
   }
 
   /** Returns the position that an ancestor of a source had at {@code timestamp}. */

@@ -7,6 +7,7 @@ import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.OperationKind;
 import io.nomadtree.server.auth.Grants;
 import io.nomadtree.server.commit.PathGrants.Position;
+import io.nomadtree.server.redaction.Redaction;
 import io.nomadtree.server.shard.GrantedNames;
 import io.nomadtree.server.tree.Header;
 import io.nomadtree.server.tree.NodeHistory;
@@ -179,10 +180,14 @@ final class Authorizer implements AccessCheck {
   }
 
   /**
-   * Returns whether the token, or the grants that its pin recorded for the base, may read the child
-   * {@code name} of {@code parent} on the tree at {@code timestamp}.
+   * Returns whether the token, or the grants that its pin recorded for the base, may read {@code
+   * child}, which was {@code name} below {@code parent}, on the tree at {@code timestamp}.
    */
-  boolean allowsPastRead(NodeId parent, String name, long timestamp) {
+  boolean allowsPastRead(NodeId child, NodeId parent, String name, long timestamp) {
+    String grantedName =
+        Redaction.isErasedName(child, name)
+            ? grantedNames.getName(child, getPastHeader(child, timestamp))
+            : name;
     if (pastGrants.isEmpty() || timestamp != pastTimestamp) {
       Function<NodeId, @Nullable Position> positions =
           node -> toPosition(node, getPastHeader(node, timestamp));
@@ -195,7 +200,7 @@ final class Authorizer implements AccessCheck {
               : List.of(current, new PathGrants(recorded, positions));
     }
     for (int i = 0; i < pastGrants.size(); i++) {
-      if (pastGrants.get(i).allows(parent, name, Grants.Right.READ)) {
+      if (pastGrants.get(i).allows(parent, grantedName, Grants.Right.READ)) {
         return true;
       }
     }

@@ -11,6 +11,7 @@ import io.nomadtree.server.proto.ShardRequest;
 import io.nomadtree.server.proto.ShardResponse;
 import io.nomadtree.server.proto.UploadRequest;
 import io.nomadtree.server.proto.UploadResponse;
+import io.nomadtree.server.redaction.RedactionLookup;
 import io.nomadtree.server.rpc.Futures;
 import io.nomadtree.server.rpc.ShardRouter;
 import io.nomadtree.server.rpc.StaleShardMapException;
@@ -59,6 +60,7 @@ public final class Coordinator {
   private final ShardRouter router;
   private final AncestorCache ancestors;
   private final SourceCache sources;
+  private final RedactionLookup redactions;
 
   private final DecisionListeners listeners;
   private final EvaluationMemory memory;
@@ -87,6 +89,7 @@ public final class Coordinator {
       ShardRouter router,
       AncestorCache ancestors,
       SourceCache sources,
+      RedactionLookup redactions,
       DecisionListeners listeners,
       EvaluationMemory memory) {
     this.leadership = leadership;
@@ -94,6 +97,7 @@ public final class Coordinator {
     this.router = router;
     this.ancestors = ancestors;
     this.sources = sources;
+    this.redactions = redactions;
 
     this.listeners = listeners;
     this.memory = memory;
@@ -175,7 +179,8 @@ public final class Coordinator {
         () -> {
           long timestamp = leadership.getTime().getCurrentTimestamp();
           UploadContext context =
-              UploadContext.load(request, leadership.getState(), ancestors, sources, timestamp);
+              UploadContext.load(
+                  request, leadership.getState(), ancestors, sources, redactions, timestamp);
           start(Upload.load(context), result);
         };
     try {

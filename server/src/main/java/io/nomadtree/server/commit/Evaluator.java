@@ -126,9 +126,10 @@ final class Evaluator {
     this.upload = upload;
     chain = new Chain(predecessors, upload.epochs());
     authorizer = new Authorizer(upload, tree, overlay, chain, facts, needs, ancestors);
-    treeEffects = selectEffects();
-    guards = new Guards(tree, treeEffects, chain, authorizer, upload.state().getCommutingRuns());
     resolutions = new ResolutionTracker(upload, tree, chain);
+    LaterErasures erasures = new LaterErasures(upload.redactions(), resolutions);
+    treeEffects = selectEffects(erasures);
+    guards = new Guards(tree, treeEffects, chain, authorizer, upload.state().getCommutingRuns());
     claims = new ClaimResolver(upload, chain, resolutions);
     verdicts = new VerdictBuilder(upload, overlay, chain, guards, authorizer, resolutions);
   }
@@ -137,7 +138,7 @@ final class Evaluator {
    * Takes the rules only now, when the attempt has its locks and timestamps. So whatever follows
    * the installation of new rules also follows each commit that the old ones judged.
    */
-  private TreeEffects selectEffects() {
+  private TreeEffects selectEffects(LaterErasures erasures) {
     CompiledRules rules = upload.getRules();
     if (rules.isEmpty()) {
       return overlay;
@@ -145,7 +146,7 @@ final class Evaluator {
 
     return new RuleEnforcer(
         rules,
-        new RuleFacts(tree, chain, authorizer, needs, upload.sources(), upload.epochs()),
+        new RuleFacts(tree, chain, authorizer, needs, upload.sources(), upload.epochs(), erasures),
         tree,
         overlay,
         chain);

@@ -130,6 +130,15 @@ final class ResolutionTracker {
     uncommitted.put(id, new Uncommitted(resolution, target));
   }
 
+  /**
+   * Returns the base of the first attempt of the current transaction. Call it after its resolves.
+   */
+  long getOriginBase() {
+    Transaction envelope = chain.getCurrent().envelope;
+    Uncommitted first = uncommitted.get(envelope.getFirstAttempt());
+    return (first == null ? envelope : first.target().getEnvelope()).getBase();
+  }
+
   /** Returns whether the current transaction, or the work that it repeats, predates a restore. */
   private boolean predatesRestore(Transaction envelope) {
     return chain.getRecoveredWork() != null

@@ -29,7 +29,8 @@ record RuleFacts(
     Authorizer authorizer,
     ReadRequests needs,
     SourceLoader sources,
-    Epochs epochs)
+    Epochs epochs,
+    LaterErasures erasures)
     implements RuleTree {
   @Override
   public @Nullable Position findPosition(NodeId node) {
@@ -85,12 +86,22 @@ record RuleFacts(
   }
 
   @Override
-  public boolean mayReadSource(Position position, long timestamp) {
+  public boolean mayReadSource(NodeId source, Position position, long timestamp) {
     try {
-      return authorizer.allowsPastRead(position.parent(), position.name(), timestamp);
+      return authorizer.allowsPastRead(source, position.parent(), position.name(), timestamp);
     } catch (MissingFact _) {
       return true;
     }
+  }
+
+  @Override
+  public boolean isValueErased(NodeId node, String field) {
+    return erasures.anyMatch(node, redaction -> redaction.erasesField(node, field));
+  }
+
+  @Override
+  public boolean isNameErased(NodeId node) {
+    return erasures.anyMatch(node, redaction -> redaction.erasesName(node));
   }
 
   @Override
@@ -103,6 +114,10 @@ record RuleFacts(
     Cell source = new Cell(NodeId.of(reference.getNode()), field);
     try {
       tree.readLocked(source);
+      if (isValueErased(source.node(), field)) {
+        // The source can have been inserted after the cut, and has never had a value since.
+        return List.of(sources.getKnownPast());
+      }
       long cut = epochs.findCutBelow(work.stamp().getOrigin());
       return listTimestampsWithValue(source, value, Math.max(cut, tree.getHorizon()));
     } catch (MissingFact _) {

@@ -15,6 +15,7 @@ import io.nomadtree.server.proto.GrantSet;
 import io.nomadtree.server.proto.StoredTransaction;
 import io.nomadtree.server.proto.TransactionLocation;
 import io.nomadtree.server.proto.UploadRequest;
+import io.nomadtree.server.redaction.RedactionLookup;
 import io.nomadtree.server.rules.SourceCache;
 import io.nomadtree.server.rules.SourceLoader;
 import io.nomadtree.server.shard.Epochs;
@@ -48,6 +49,7 @@ record UploadContext(
     TransactionStore transactions,
     AncestorCache ancestors,
     SourceLoader sources,
+    RedactionLookup redactions,
     Set<Integer> blockedShardIds,
     AtomicBoolean hasRevokedLeases,
     Epochs epochs,
@@ -61,6 +63,7 @@ record UploadContext(
       ShardState state,
       AncestorCache ancestors,
       SourceCache sources,
+      RedactionLookup redactions,
       long currentTimestamp) {
     DeviceRecord device =
         state.getHomeCache().loadDevice(request.getSubject(), request.getHomeKey());
@@ -78,6 +81,7 @@ record UploadContext(
         new TransactionStore(state.getStore()),
         ancestors,
         new SourceLoader(sources, request.getKnownPast()),
+        redactions,
         ConcurrentHashMap.newKeySet(),
         new AtomicBoolean(),
         epochs,
@@ -97,6 +101,7 @@ record UploadContext(
         transactions,
         ancestors,
         sources,
+        redactions,
         blockedShardIds,
         hasRevokedLeases,
         epochs,

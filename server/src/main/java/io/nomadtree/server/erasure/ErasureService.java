@@ -133,6 +133,12 @@ public final class ErasureService {
     return registry.findLastNameErasure(placementKey);
   }
 
+  /** Returns the erasures that have a node in a partition. Thread-safe. */
+  public List<Redaction> listRedactions(long placementKey) {
+    List<StoredErasure> erasures = registry.listInPartition(placementKey);
+    return erasures.isEmpty() ? List.of() : erasures.stream().map(registry::loadRedaction).toList();
+  }
+
   /** Passes {@code request} to {@code coordinator} without erased values. */
   public CompletableFuture<UploadResponse> filterUpload(
       UploadRequest request,

@@ -127,6 +127,7 @@ final class ShardLeader {
             router,
             shared.ancestors,
             shared.sources,
+            placementKey -> getErasures().listRedactions(placementKey),
             shared.listeners,
             shared.evaluationMemory);
     ReadGate gate = new ReadGate(leadership, participant, router);
