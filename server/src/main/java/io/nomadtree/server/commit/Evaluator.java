@@ -129,7 +129,11 @@ final class Evaluator {
     resolutions = new ResolutionTracker(upload, tree, chain);
     LaterErasures erasures = new LaterErasures(upload.redactions(), resolutions);
     treeEffects = selectEffects(erasures);
-    guards = new Guards(tree, treeEffects, chain, authorizer, upload.state().getCommutingRuns());
+    TreeEffects guarded =
+        upload.epochs().isRestored()
+            ? new ErasedSubtreeGuard(treeEffects, erasures, chain)
+            : treeEffects;
+    guards = new Guards(tree, guarded, chain, authorizer, upload.state().getCommutingRuns());
     claims = new ClaimResolver(upload, chain, resolutions);
     verdicts = new VerdictBuilder(upload, overlay, chain, guards, authorizer, resolutions);
   }

@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.ByteString;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Placement;
+import io.nomadtree.core.Resolutions;
 import io.nomadtree.protocol.EpochOrigin;
+import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.protocol.VerdictStatus;
 import io.nomadtree.server.proto.EpochState;
@@ -18,6 +20,8 @@ import io.nomadtree.server.simulation.MemoryObjectStore;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Restores to a time before an erasure. */
 class ErasureRestoreScriptTest extends ErasureTestBase {
@@ -28,15 +32,11 @@ class ErasureRestoreScriptTest extends ErasureTestBase {
     SimulatedDevice offline = addSubscriber();
     commit(rep, tx -> tx.set(customer, "phone", PHONE + "-lost"));
     StoredErasure erasure = operator.awaitRewrite(operator.erase(customer, "phone"));
-    Target target = createTarget();
-
-    fleet.restoreCluster(
-        () -> target.restore(Cut.Target.ofTimestamp(cut)), target.simulation, target.cluster);
+    Target target = restoreToCut(cut);
 
     assertThat(target.reader.readTree(WHOLE_TREE).toString())
         .doesNotContain(PHONE)
         .contains("gold");
-    operator = new ErasureOperator(target.simulation, target.cluster);
     complete(erasure);
     assertThat(listCopies(target.store, PHONE)).isEmpty();
     assertThat(getFields(offline, customer)).containsOnlyKeys("balance", "tier");
@@ -80,14 +80,50 @@ class ErasureRestoreScriptTest extends ErasureTestBase {
             lead[0] =
                 tx.insert(west, "lead-name", Map.of("phone", "lead-phone"), Placement.SPREAD));
     StoredErasure erasure = operator.awaitRewrite(operator.erase(lead[0]));
-    Target target = createTarget();
+    Target target = restoreToCut(cut);
 
-    fleet.restoreCluster(
-        () -> target.restore(Cut.Target.ofTimestamp(cut)), target.simulation, target.cluster);
-
-    operator = new ErasureOperator(target.simulation, target.cluster);
     complete(erasure);
     assertThat(listCopies(target.store, "lead-")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsLateWorkOutOfASubtreeWhoseDeleteIsLost(boolean isBaseLost) {
+    awaitBaseThrough(1);
+    long cut = commitAndArchive(office).getTimestamp();
+    if (isBaseLost) {
+      commit(office);
+      sync(rep);
+    }
+    TransactionId visit =
+        rep.getDevice()
+            .transact(tx -> tx.insert(customer, "visit", Map.of("text", SECRET + "-note")))
+            .id();
+    StoredErasure erasure = operator.awaitRewrite(operator.erase(customer));
+
+    Target target = restoreToCut(cut);
+    rep.getMonitor().getRecorder().allowError(ErrorCode.NOT_FOUND);
+
+    assertThat(getVerdict(rep, visit).getStatus()).isEqualTo(VerdictStatus.INVALID);
+    commit(office, tx -> tx.append(Resolutions.createResolve(visit, /* isDismissed= */ true)));
+    complete(erasure);
+    assertThat(listCopies(target.store, SECRET)).isEmpty();
+  }
+
+  @Test
+  void resendsTheInsertOfANodeThatLeftTheErasedSubtree() {
+    awaitBaseThrough(1);
+    long cut = commitAndArchive(office).getTimestamp();
+    NodeId[] branch = new NodeId[1];
+    commit(rep, tx -> branch[0] = tx.insert(customer, "branch", Map.of("phone", "branch-phone")));
+    commit(rep, tx -> tx.move(branch[0], bolt));
+    StoredErasure erasure = operator.awaitRewrite(operator.erase(customer));
+
+    restoreToCut(cut);
+    complete(erasure);
+
+    assertThat(rep.getDevice().getRefusals()).isEmpty();
+    assertThat(getFields(office, branch[0]).get("phone").getText()).isEqualTo("branch-phone");
   }
 
   @Test
@@ -116,6 +152,14 @@ class ErasureRestoreScriptTest extends ErasureTestBase {
     assertThat(getVerdict(rep, late).getStatus()).isEqualTo(VerdictStatus.COMMITTED);
     complete(erasure);
     assertThat(listCopies(target.store, PHONE)).isEmpty();
+  }
+
+  private Target restoreToCut(long cut) {
+    Target target = createTarget();
+    fleet.restoreCluster(
+        () -> target.restore(Cut.Target.ofTimestamp(cut)), target.simulation, target.cluster);
+    operator = new ErasureOperator(target.simulation, target.cluster);
+    return target;
   }
 
   private Target restoreBackup(BackupOperator.Backup backup, List<ErasureDocument> erasures) {
