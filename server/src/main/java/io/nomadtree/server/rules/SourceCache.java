@@ -6,7 +6,9 @@ import io.nomadtree.core.codec.Chunks;
 import io.nomadtree.core.rules.RuleTree;
 import io.nomadtree.server.proto.InspectionRequest;
 import io.nomadtree.server.proto.ShardRequest;
+import io.nomadtree.server.proto.SourceAnswer;
 import io.nomadtree.server.proto.SourceHistory;
+import io.nomadtree.server.proto.SourcePageQuery;
 import io.nomadtree.server.proto.SourcePartition;
 import io.nomadtree.server.proto.SourcePartitionQuery;
 import io.nomadtree.server.proto.SourceQuery;
@@ -18,12 +20,15 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -32,14 +37,18 @@ import org.jspecify.annotations.Nullable;
  * The history of the fields that rules name as sources of copies, such as prices. History below a
  * final timestamp is immutable. Each load also returns what has changed in the partition since the
  * previous one, which extends all other entries. So the shard with the price list answers a node
- * only for a base that is newer than its last answer. One for each node; thread-safe.
+ * only for a base that is newer than its last answer. A miss loads only its own cells, and {@link
+ * SourcePreloader} the rest. One for each node; thread-safe.
  */
 public final class SourceCache {
   private static final int MAX_ENTRY_COUNT = 500_000;
   private static final int MAX_BYTES = 128 << 20;
 
-  /** All uploads that miss the cache wait for a load, and a cold page takes about 10 ms. */
-  private static final int MAX_NEIGHBOR_PAGES_PER_LOAD = 4;
+  /** The rest of both limits remains for misses, because passing one empties the cache. */
+  private static final double MAX_PRELOADED_SHARE = 0.75;
+
+  /** A column with this many entries is worth preloading, also if no rule names its partition. */
+  static final int MIN_LARGE_COLUMN_SIZE = 256;
 
   /** So many uploads after a miss look up their sources twice, which a warm cache does not need. */
   private static final int PREFETCHED_UPLOAD_COUNT = 16;
@@ -47,34 +56,41 @@ public final class SourceCache {
   /** One source field at one timestamp. */
   record Key(NodeId node, String field, long timestamp) {}
 
-  private static final class Partition {
-    /** For {@link SourceHistories}. */
-    final Map<String, Map<NodeId, byte[]>> historiesByField = new ConcurrentHashMap<>();
+  /** One field of all nodes of a partition. */
+  record Column(long placementKey, String field) {}
 
-    /** It advances only after the entries that changed are removed. */
-    volatile long finalThrough;
+  /**
+   * An answer goes to the instance for which it was requested, so none outlives a {@link #clear}.
+   */
+  private static final class Contents {
+    final Map<Long, CachedSources> partitions = new ConcurrentHashMap<>();
 
-    byte @Nullable [] findHistory(NodeId node, String field) {
-      Map<NodeId, byte[]> histories = historiesByField.get(field);
-      return histories == null ? null : histories.get(node);
+    // Guarded by the cache.
+    final Set<Column> largeColumns = new LinkedHashSet<>();
+    int entryCount;
+    long byteCount;
+
+    CachedSources getPartition(long placementKey) {
+      return partitions.computeIfAbsent(placementKey, _ -> new CachedSources());
+    }
+
+    boolean exceeds(double share) {
+      return entryCount + partitions.size() > share * MAX_ENTRY_COUNT
+          || byteCount > share * MAX_BYTES;
     }
   }
 
   private final ShardRouter router;
+  private final Executor bulkPool;
   private final AtomicInteger prefetchCredit = new AtomicInteger(PREFETCHED_UPLOAD_COUNT);
-  private final SourcePageCache pages = new SourcePageCache();
-  private final Map<Long, Partition> partitions = new ConcurrentHashMap<>();
-
+  private final SourcePageCache pages;
   private final Map<Integer, SourceLoadQueue> queuesByShardId = new ConcurrentHashMap<>();
+  private volatile Contents contents = new Contents();
 
-  /** An upper bound, since it does not count removals. Guarded by this. */
-  private int entryCount;
-
-  /** As {@link #entryCount}, for the serialized size of the entries. */
-  private long byteCount;
-
-  public SourceCache(ShardRouter router) {
+  public SourceCache(ShardRouter router, Executor bulkPool) {
     this.router = router;
+    this.bulkPool = bulkPool;
+    pages = new SourcePageCache(bulkPool);
   }
 
   /** Counts one upload, and returns whether one of the last few has missed the cache. */
@@ -83,7 +99,7 @@ public final class SourceCache {
   }
 
   public void clear() {
-    partitions.clear();
+    contents = new Contents();
     pages.clear();
   }
 
@@ -93,12 +109,66 @@ public final class SourceCache {
   }
 
   RuleTree.@Nullable Source find(NodeId node, String field, long timestamp) {
-    Partition partition = partitions.get(node.placementKey());
-    byte[] history =
-        partition == null || partition.finalThrough < timestamp
-            ? null
-            : partition.findHistory(node, field);
-    return history == null ? null : SourceHistories.findSource(history, timestamp);
+    CachedSources partition = contents.partitions.get(node.placementKey());
+    return partition == null ? null : partition.findSource(node, field, timestamp);
+  }
+
+  synchronized List<Column> listLargeColumns() {
+    return List.copyOf(contents.largeColumns);
+  }
+
+  /** Learns what has changed in the partition, and returns its entries. */
+  CompletableFuture<CachedSources> loadChanges(long placementKey) {
+    CachedSources partition = contents.getPartition(placementKey);
+    return loadInBackground(SourcePartitionQuery.newBuilder().setPlacementKey(placementKey))
+        .thenApply(_ -> partition);
+  }
+
+  /**
+   * Loads the page that begins at {@code first}. Returns the first node of the next, or null at the
+   * end of the partition or of the room for pages.
+   */
+  CompletableFuture<@Nullable NodeId> loadPage(Cell first) {
+    synchronized (this) {
+      if (contents.exceeds(MAX_PRELOADED_SHARE)) {
+        return CompletableFuture.completedFuture(null);
+      }
+    }
+    return loadInBackground(
+            SourcePartitionQuery.newBuilder()
+                .setPlacementKey(first.node().placementKey())
+                .setPage(
+                    SourcePageQuery.newBuilder()
+                        .setField(first.name())
+                        .setFirstNode(first.node().toBytes())))
+        .thenApply(
+            answer -> {
+              if (!answer.hasPage()) {
+                throw Futures.createUnavailable("a leader of release 0.4.0 has no source pages");
+              }
+              ByteString next = answer.getPage().getNextNode();
+              return next.isEmpty() ? null : NodeId.of(next);
+            });
+  }
+
+  private CompletableFuture<SourcePartition> loadInBackground(SourcePartitionQuery.Builder query) {
+    Contents target = contents;
+    query.setSince(target.getPartition(query.getPlacementKey()).getFinalThrough());
+    return router
+        .callOwner(
+            query.getPlacementKey(),
+            createRequest(
+                SourceQuery.newBuilder()
+                    .setIsBackground(true)
+                    .setPreferredTimestamp(query.getSince())
+                    .addPartitions(query)))
+        .thenApplyAsync(
+            response -> {
+              SourcePartition answer = response.getInspection().getSources().getPartitions(0);
+              install(target, query.build(), answer, readHistories(answer));
+              return answer;
+            },
+            bulkPool);
   }
 
   /** Puts the source of each of {@code keys} into {@code results}, which must be thread-safe. */
@@ -167,26 +237,17 @@ public final class SourceCache {
 
   private CompletableFuture<Void> loadFromShard(
       ShardMap.Shard shard, List<Key> keys, long knownPast, Map<Key, RuleTree.Source> results) {
-    SourceQuery query = createQuery(keys, knownPast);
+    Contents target = contents;
+    SourceQuery.Builder query = createQuery(target, keys, knownPast);
     return router
-        .call(
-            shard,
-            ShardRequest.newBuilder()
-                .setInspection(InspectionRequest.newBuilder().setSources(query)))
+        .call(shard, createRequest(query))
         .thenAccept(
             response -> {
+              SourceAnswer answer = response.getInspection().getSources();
               Map<Cell, byte[]> loaded = new HashMap<>();
               for (int i = 0; i < query.getPartitionsCount(); i++) {
-                SourcePartition answer = response.getInspection().getSources().getPartitions(i);
-                Map<Cell, byte[]> histories = new HashMap<>();
-                for (ByteString page : answer.getNeighborPagesList()) {
-                  SourceHistories.addPage(
-                      Chunks.decompress(page.toByteArray(), _ -> {}), histories);
-                }
-                for (SourceHistory history : answer.getHistoriesList()) {
-                  SourceHistories.addHistory(history.toByteArray(), histories);
-                }
-                install(query.getPartitions(i), answer, histories);
+                Map<Cell, byte[]> histories = readHistories(answer.getPartitions(i));
+                install(target, query.getPartitions(i), answer.getPartitions(i), histories);
                 loaded.putAll(histories);
               }
               for (Key key : keys) {
@@ -198,7 +259,7 @@ public final class SourceCache {
             });
   }
 
-  private SourceQuery createQuery(List<Key> keys, long knownPast) {
+  private static SourceQuery.Builder createQuery(Contents target, List<Key> keys, long knownPast) {
     Map<Cell, List<Long>> timestampsByCell = new LinkedHashMap<>();
     keys.forEach(
         key ->
@@ -206,62 +267,64 @@ public final class SourceCache {
                 .computeIfAbsent(new Cell(key.node, key.field), _ -> new ArrayList<>())
                 .add(key.timestamp));
     Map<Long, SourcePartitionQuery.Builder> queries = new LinkedHashMap<>();
-    int pageCount = 0;
-    for (Map.Entry<Cell, List<Long>> entry : timestampsByCell.entrySet()) {
-      Cell cell = entry.getKey();
-      Partition partition = partitions.get(cell.node().placementKey());
-      boolean isCold = partition == null || partition.findHistory(cell.node(), cell.name()) == null;
-      queries
-          .computeIfAbsent(
-              cell.node().placementKey(),
-              key ->
-                  SourcePartitionQuery.newBuilder()
-                      .setPlacementKey(key)
-                      .setSince(partition == null ? 0 : partition.finalThrough))
-          .addReadsBuilder()
-          .setNode(cell.node().toBytes())
-          .setField(cell.name())
-          .addAllTimestamps(entry.getValue())
-          .setIncludesNeighbors(isCold && pageCount++ < MAX_NEIGHBOR_PAGES_PER_LOAD);
-    }
+    timestampsByCell.forEach(
+        (cell, timestamps) ->
+            queries
+                .computeIfAbsent(
+                    cell.node().placementKey(),
+                    key ->
+                        SourcePartitionQuery.newBuilder()
+                            .setPlacementKey(key)
+                            .setSince(target.getPartition(key).getFinalThrough()))
+                .addReadsBuilder()
+                .setNode(cell.node().toBytes())
+                .setField(cell.name())
+                .addAllTimestamps(timestamps));
     SourceQuery.Builder query =
         SourceQuery.newBuilder()
             .setMinimumTimestamp(keys.stream().mapToLong(Key::timestamp).max().orElseThrow())
             .setPreferredTimestamp(knownPast);
     queries.values().forEach(query::addPartitions);
-    return query.build();
+    return query;
+  }
+
+  private static ShardRequest.Builder createRequest(SourceQuery.Builder query) {
+    return ShardRequest.newBuilder()
+        .setInspection(InspectionRequest.newBuilder().setSources(query));
+  }
+
+  private static Map<Cell, byte[]> readHistories(SourcePartition answer) {
+    Map<Cell, byte[]> histories = new LinkedHashMap<>();
+    if (answer.hasPage()) {
+      SourceHistories.addPage(
+          Chunks.decompress(answer.getPage().getHistories().toByteArray(), _ -> {}), histories);
+    }
+    for (SourceHistory history : answer.getHistoriesList()) {
+      SourceHistories.addHistory(history.toByteArray(), histories);
+    }
+    return histories;
   }
 
   private synchronized void install(
-      SourcePartitionQuery query, SourcePartition answer, Map<Cell, byte[]> histories) {
-    if (entryCount > MAX_ENTRY_COUNT || byteCount > MAX_BYTES) {
-      partitions.clear();
-      entryCount = 0;
-      byteCount = 0;
-    }
-    byteCount += histories.values().stream().mapToLong(history -> history.length).sum();
-    Partition partition = partitions.computeIfAbsent(query.getPlacementKey(), _ -> new Partition());
-    if (answer.getFinalThrough() < partition.finalThrough) {
-      return;
-    }
-    if (answer.getFinalThrough() > partition.finalThrough) {
-      if (answer.getIsReset() || query.getSince() > partition.finalThrough) {
-        partition.historiesByField.clear();
-      }
-      for (ByteString node : answer.getChangedNodesList()) {
-        partition.historiesByField.values().forEach(entries -> entries.remove(NodeId.of(node)));
-      }
-      partition.finalThrough = answer.getFinalThrough();
-    }
+      Contents target,
+      SourcePartitionQuery query,
+      SourcePartition answer,
+      Map<Cell, byte[]> histories) {
+    CachedSources partition = target.getPartition(query.getPlacementKey());
+    partition.applyChanges(answer);
     histories.forEach(
         (cell, history) -> {
-          if (partition
-                  .historiesByField
-                  .computeIfAbsent(cell.name(), _ -> new ConcurrentHashMap<>())
-                  .put(cell.node(), history)
-              == null) {
-            entryCount++;
+          int replacedBytes = partition.putHistory(cell, history, answer.getFinalThrough());
+          target.byteCount += history.length - replacedBytes;
+          if (replacedBytes == 0) {
+            target.entryCount++;
+            if (partition.countEntries(cell.name()) == MIN_LARGE_COLUMN_SIZE) {
+              target.largeColumns.add(new Column(query.getPlacementKey(), cell.name()));
+            }
           }
         });
+    if (contents.exceeds(1)) {
+      contents = new Contents();
+    }
   }
 }

@@ -2,11 +2,14 @@ package io.nomadtree.server.rules;
 
 import com.google.protobuf.ByteString;
 import io.nomadtree.core.NodeId;
+import io.nomadtree.core.Values;
 import io.nomadtree.core.codec.Chunks;
+import io.nomadtree.server.proto.HeaderWrite;
 import io.nomadtree.server.proto.ShardCounters;
 import io.nomadtree.server.proto.SourceAnswer;
 import io.nomadtree.server.proto.SourceHistory;
 import io.nomadtree.server.proto.SourceInterval;
+import io.nomadtree.server.proto.SourcePage;
 import io.nomadtree.server.proto.SourcePartition;
 import io.nomadtree.server.proto.SourcePartitionQuery;
 import io.nomadtree.server.proto.SourceQuery;
@@ -18,44 +21,52 @@ import io.nomadtree.server.shard.Leadership;
 import io.nomadtree.server.shard.ReadGate;
 import io.nomadtree.server.shard.ShardState;
 import io.nomadtree.server.tree.Cell;
+import io.nomadtree.server.tree.ChangeLog;
+import io.nomadtree.server.tree.EncodedWrite;
 import io.nomadtree.server.tree.Header;
 import io.nomadtree.server.tree.NodeHistory;
 import io.nomadtree.server.tree.TreeReader;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /** Answers a {@link SourceQuery} on the shard that has the sources. It takes no lock. */
 public final class SourceReader {
-  /** A price list is inserted in large transactions, so few such pages fill a node's cache. */
-  private static final int NEIGHBOR_COUNT = 256;
-
   private static final int MAX_VERSION_COUNT = 8;
   private static final int MAX_CHANGE_BYTES = 1 << 20;
+  private static final int MAX_HEADER_COUNT = 256;
 
-  /** Of the histories in one partition that the query does not name. */
-  private static final int MAX_PREFETCHED_BYTES = 4 << 20;
+  private static final int PAGE_NODE_COUNT = 512;
+  private static final int MAX_READ_BYTES_PER_PAGE = 4 << 20;
+
+  /** A page omits a larger history. */
+  private static final int MAX_PAGED_HISTORY_BYTES = 1 << 10;
+
+  /** After more changes, reading a page again is cheaper than checking it for each node. */
+  private static final int MAX_PAGE_CHECK_BYTES = 64 << 10;
 
   private final TreeReader reader;
+  private final long placementKey;
   private final long horizon;
   private final long finalThrough;
 
-  /** Of all partitions of the query. */
-  private final AtomicLong answerBytes;
+  /** At least the timestamp of the partition's last write. */
+  private final long writeBound;
 
-  private SourceReader(TreeReader reader, long horizon, long finalThrough, AtomicLong answerBytes) {
-    this.answerBytes = answerBytes;
+  private SourceReader(
+      TreeReader reader, long placementKey, long horizon, long finalThrough, long writeBound) {
     this.reader = reader;
+    this.placementKey = placementKey;
     this.horizon = horizon;
     this.finalThrough = finalThrough;
+    this.writeBound = writeBound;
   }
 
   /** Call it on the shard's scheduler. */
@@ -70,7 +81,10 @@ public final class SourceReader {
     long minimum = Math.max(query.getMinimumTimestamp(), counters.getHorizon());
     // A higher timestamp than the logged ones would wait for the log, and no upload needs it yet.
     long logged = Math.max(counters.getCeiling(), counters.getClock());
-    long preferred = Math.max(minimum, Math.min(query.getPreferredTimestamp(), logged));
+    // A background read does not follow the time, so it does not write to an idle shard's log.
+    long requested =
+        Math.max(query.getPreferredTimestamp(), query.getIsBackground() ? counters.getClock() : 0);
+    long preferred = Math.max(minimum, Math.min(requested, logged));
     return gate.admit(minimum, partitions)
         .thenCompose(_ -> gate.admit(preferred))
         .thenApplyAsync(
@@ -89,7 +103,9 @@ public final class SourceReader {
               }
               return answer.build();
             },
-            leadership.getEnvironment().getBulkPool());
+            query.getIsBackground()
+                ? pages::runInBackground
+                : leadership.getEnvironment().getCommitPool());
   }
 
   /** Reads again if pruning can have removed a version meanwhile. */
@@ -100,6 +116,7 @@ public final class SourceReader {
       long finalThrough,
       AtomicLong answerBytes) {
     ShardState state = leadership.getState();
+    long placementKey = query.getPlacementKey();
     while (true) {
       long horizon = state.getCounters().getHorizon();
       if (finalThrough < horizon) {
@@ -107,89 +124,122 @@ public final class SourceReader {
             "the retention horizon has passed the read of a copy's source");
       }
       try (TreeReader reader = state.getTree().openReader()) {
-        SourcePartition partition =
-            new SourceReader(reader, horizon, finalThrough, answerBytes)
-                .read(
-                    query,
-                    pages,
-                    state.getTree().getChangeFilter().getWriteBound(query.getPlacementKey()),
-                    leadership.getEnvironment().getMonotonicMillis());
+        long writeBound = state.getTree().getChangeFilter().getWriteBound(placementKey);
+        SourceReader sources =
+            new SourceReader(reader, placementKey, horizon, finalThrough, writeBound);
+        SourcePartition.Builder partition = sources.readCells(query, answerBytes);
+        if (query.hasPage()) {
+          Cell first =
+              new Cell(NodeId.of(query.getPage().getFirstNode()), query.getPage().getField());
+          SourcePageCache.Key key = new SourcePageCache.Key(leadership.getTerm(), horizon, first);
+          partition.setPage(
+              pages.updatePage(key, cached -> sources.refreshPage(first, cached)).content());
+        }
         if (state.getCounters().getHorizon() == horizon) {
-          return partition;
+          return partition.build();
         }
       }
     }
   }
 
-  private SourcePartition read(
-      SourcePartitionQuery query, SourcePageCache pages, long writeBound, long nowMillis) {
+  /** {@code answerBytes} counts the histories of all partitions of the query. */
+  private SourcePartition.Builder readCells(SourcePartitionQuery query, AtomicLong answerBytes) {
     SourcePartition.Builder partition = SourcePartition.newBuilder().setFinalThrough(finalThrough);
     Set<NodeId> changed =
-        query.getSince() == 0 || query.getSince() < horizon
-            ? null
-            : reader
-                .getChangeLog()
-                .findNodesWithFieldChanges(
-                    query.getPlacementKey(),
-                    Math.min(query.getSince(), finalThrough),
-                    finalThrough,
-                    MAX_CHANGE_BYTES);
-    partition.setIsReset(changed == null);
-    Map<Cell, List<Long>> timestampsByCell = new LinkedHashMap<>();
-    List<String> fields =
-        query.getReadsList().stream().map(SourceRead::getField).distinct().toList();
-    for (NodeId node : Objects.requireNonNullElse(changed, Set.<NodeId>of())) {
-      partition.addChangedNodes(node.toBytes());
-      fields.forEach(field -> timestampsByCell.put(new Cell(node, field), List.of()));
+        query.getSince() == 0 ? null : findChangedNodes(query.getSince(), MAX_CHANGE_BYTES);
+    if (changed == null) {
+      partition.setIsReset(true);
+    } else {
+      changed.forEach(node -> partition.addChangedNodes(node.toBytes()));
     }
-    Set<Cell> pageStarts = new LinkedHashSet<>();
     for (SourceRead read : query.getReadsList()) {
-      NodeId node = NodeId.of(read.getNode());
-      timestampsByCell.put(new Cell(node, read.getField()), read.getTimestampsList());
-      if (read.getIncludesNeighbors() && !node.isEnsured()) {
-        int firstOrdinal = node.ordinal() - Math.floorMod(node.ordinal(), NEIGHBOR_COUNT);
-        pageStarts.add(
-            new Cell(new NodeId(node.placementKey(), node.group(), firstOrdinal), read.getField()));
-      }
+      SourceHistory history =
+          readHistory(
+              new Cell(NodeId.of(read.getNode()), read.getField()), read.getTimestampsList());
+      partition.addHistories(history);
+      CommitLimit.FACTS.checkSize(answerBytes.addAndGet(history.getSerializedSize()));
     }
-    long prefetchedBytes = 0;
-    for (Map.Entry<Cell, List<Long>> entry : timestampsByCell.entrySet()) {
-      boolean isRequested = !entry.getValue().isEmpty();
-      if (isRequested || prefetchedBytes < MAX_PREFETCHED_BYTES) {
-        SourceHistory history = readHistory(entry.getKey(), entry.getValue());
-        partition.addHistories(history);
-        prefetchedBytes += isRequested ? 0 : history.getSerializedSize();
-        CommitLimit.FACTS.checkSize(answerBytes.addAndGet(history.getSerializedSize()));
-      }
-    }
-    for (Cell first : pageStarts) {
-      ByteString page =
-          prefetchedBytes < MAX_PREFETCHED_BYTES
-              ? pages.findPage(first, finalThrough, writeBound, nowMillis, () -> readPage(first))
-              : null;
-      if (page != null) {
-        partition.addNeighborPages(page);
-        long contentBytes = Chunks.getContentBytes(page);
-        prefetchedBytes += contentBytes;
-        CommitLimit.FACTS.checkSize(answerBytes.addAndGet(contentBytes));
-      }
-    }
-    return partition.build();
+    return partition;
   }
 
-  private ByteString readPage(Cell first) {
-    SourcePartition.Builder page = SourcePartition.newBuilder();
-    NodeId start = first.node();
-    int byteCount = 0;
-    for (int offset = 0; offset < NEIGHBOR_COUNT && byteCount < MAX_PREFETCHED_BYTES; offset++) {
-      NodeId node = new NodeId(start.placementKey(), start.group(), start.ordinal() + offset);
-      if (!reader.getHistory(node).isEmpty()) {
-        SourceHistory history = readHistory(new Cell(node, first.name()), List.of());
-        page.addHistories(history);
-        byteCount += history.getSerializedSize();
+  /** Returns the nodes whose histories can have changed after {@code since}, or null if any can. */
+  private @Nullable Set<NodeId> findChangedNodes(long since, int maxBytes) {
+    Set<NodeId> nodes = new LinkedHashSet<>();
+    if (Math.min(writeBound, finalThrough) <= since) {
+      return nodes;
+    }
+    if (since < horizon) {
+      return null;
+    }
+    ChangeLog.Page records =
+        reader
+            .getChangeLog()
+            .read(
+                placementKey,
+                new ChangeLog.Position(since + 1, 0),
+                finalThrough,
+                maxBytes,
+                _ -> false);
+    if (records.next() != null) {
+      return null;
+    }
+    int headerCount = 0;
+    for (EncodedWrite record : records.writes()) {
+      record.forEachField(field -> nodes.add(field.getCell().node()));
+      record.forEachInsert((node, _) -> nodes.add(node));
+      for (HeaderWrite header : record.parseHeaders()) {
+        NodeId node = NodeId.of(header.getNode());
+        // The descendants of a node end with it, without a write of their own.
+        if (++headerCount > MAX_HEADER_COUNT
+            || reader.getEdges().iterateWithFormer(node, since).hasNext()) {
+          return null;
+        }
+        nodes.add(node);
       }
     }
-    return Chunks.compress(page.build().toByteArray());
+    return nodes;
+  }
+
+  /** Keeps the content of {@code cached} unless a node in its range has changed. */
+  private SourcePageCache.Page refreshPage(Cell first, SourcePageCache.@Nullable Page cached) {
+    if (cached != null) {
+      Set<NodeId> changed = findChangedNodes(cached.finalThrough(), MAX_PAGE_CHECK_BYTES);
+      ByteString next = cached.content().getNextNode();
+      if (changed != null
+          && changed.stream()
+              .noneMatch(
+                  node ->
+                      node.compareTo(first.node()) >= 0
+                          && (next.isEmpty() || node.compareTo(NodeId.of(next)) < 0))) {
+        return new SourcePageCache.Page(
+            Math.max(cached.finalThrough(), finalThrough), cached.content());
+      }
+    }
+    return new SourcePageCache.Page(finalThrough, readPage(first));
+  }
+
+  private SourcePage readPage(Cell first) {
+    SourcePage.Builder page = SourcePage.newBuilder();
+    SourcePartition.Builder histories = SourcePartition.newBuilder();
+    int nodeCount = 0;
+    long readBytes = 0;
+    for (NodeId node : reader.listNodes(first.node(), PAGE_NODE_COUNT + 1)) {
+      if (nodeCount++ == PAGE_NODE_COUNT || readBytes >= MAX_READ_BYTES_PER_PAGE) {
+        page.setNextNode(node.toBytes());
+        break;
+      }
+      SourceHistory history = readHistory(new Cell(node, first.name()), List.of());
+      readBytes += history.getSerializedSize();
+      if (history.getSerializedSize() <= MAX_PAGED_HISTORY_BYTES && hasValue(history)) {
+        histories.addHistories(history);
+      }
+    }
+    return page.setHistories(Chunks.compress(histories.build().toByteArray())).build();
+  }
+
+  private static boolean hasValue(SourceHistory history) {
+    return history.getIntervalsList().stream()
+        .anyMatch(interval -> interval.hasValue() && !Values.isAbsent(interval.getValue()));
   }
 
   /** Covers the time since the field's last few versions, and each of {@code timestamps}. */

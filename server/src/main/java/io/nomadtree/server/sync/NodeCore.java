@@ -51,6 +51,7 @@ import io.nomadtree.server.proto.BackupResponse;
 import io.nomadtree.server.rpc.Futures;
 import io.nomadtree.server.rpc.ShardRouter;
 import io.nomadtree.server.rules.SourceCache;
+import io.nomadtree.server.rules.SourcePreloader;
 import io.nomadtree.server.runtime.Environment;
 import io.nomadtree.server.runtime.MemoryBudget;
 import io.nomadtree.server.shard.ChunkCache;
@@ -124,7 +125,7 @@ public final class NodeCore implements NodeService {
             settings.retention().getMaxWatermarkAge(),
             this::findHomeAddress);
     StepCache steps = new StepCache(downloadCacheBytes / 2, pages);
-    SourceCache sources = new SourceCache(router);
+    SourceCache sources = new SourceCache(router, environment.getBulkPool());
     ChunkCache feedChunks = new ChunkCache(settings.cacheBytes() / 128);
     NodePurger purger =
         new NodePurger(
@@ -162,7 +163,16 @@ public final class NodeCore implements NodeService {
             settings.isRestoreTarget(),
             new ErasureService.Node(router, services.clock(), purger, this::listDataNodeIds),
             archive);
-    topology.start(context -> new ShardReplica(context, environment, shared));
+    SourcePreloader preloader =
+        new SourcePreloader(sources, router, environment, this::resolveCurrentPath);
+    topology.start(context -> new ShardReplica(context, environment, shared, preloader));
+  }
+
+  private CompletableFuture<Optional<NodeId>> resolveCurrentPath(List<String> path) {
+    return time.isKnown()
+        ? SnapshotRead.resolvePath(router, NodeId.ROOT, path, services.clock().getKnownPast())
+        : CompletableFuture.failedFuture(
+            Futures.createUnavailable("the node has not read a majority of the nodes' clocks"));
   }
 
   /** Returns the nodes whose clocks count. An added node counts once it has run. */

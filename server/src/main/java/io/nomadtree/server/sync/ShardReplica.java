@@ -7,6 +7,7 @@ import io.nomadtree.server.proto.ShardRequest;
 import io.nomadtree.server.proto.ShardResponse;
 import io.nomadtree.server.rpc.BudgetedCalls;
 import io.nomadtree.server.rpc.KeyRange;
+import io.nomadtree.server.rules.SourcePreloader;
 import io.nomadtree.server.runtime.Environment;
 import io.nomadtree.server.shard.Leadership;
 import io.nomadtree.server.shard.ShardState;
@@ -22,13 +23,19 @@ import org.jspecify.annotations.Nullable;
 final class ShardReplica extends GroupReplica {
   private final Environment environment;
   private final ShardLeader.Shared shared;
+  private final SourcePreloader preloader;
   private volatile @Nullable ShardState state;
   private volatile @Nullable ShardLeader leader;
 
-  ShardReplica(Context context, Environment environment, ShardLeader.Shared shared) {
+  ShardReplica(
+      Context context,
+      Environment environment,
+      ShardLeader.Shared shared,
+      SourcePreloader preloader) {
     super(context);
     this.environment = environment;
     this.shared = shared;
+    this.preloader = preloader;
   }
 
   @Override
@@ -77,6 +84,10 @@ final class ShardReplica extends GroupReplica {
 
   @Override
   protected void followMap() {
+    ShardState currentState = state;
+    if (currentState != null) {
+      preloader.observeRules(currentState.getRules().getStored().getRules());
+    }
     ShardLeader current = leader;
     if (current != null) {
       current.followMap();

@@ -44,8 +44,7 @@ final class NodeLister {
     return keys;
   }
 
-  private static void addNodes(
-      PartitionReader reader, NodeId first, int minCount, List<NodeId> nodes) {
+  static void addNodes(PartitionReader reader, NodeId first, int minCount, List<NodeId> nodes) {
     byte[] prefix = TreeKeys.createIndexPrefix().addLong(first.placementKey()).build();
     RangeCursor cursor =
         reader.openIndexForTraversal(first.placementKey(), Fingerprints.ANY, NodeHistory.LATEST);

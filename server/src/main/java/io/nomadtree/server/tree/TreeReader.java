@@ -73,6 +73,13 @@ public final class TreeReader implements Ancestry, AutoCloseable {
     return InsertedSubtree.open(partitions, top, timestamp, maxBytes);
   }
 
+  /** As {@link TreeStore#listNodes}, within the partition of {@code first}. */
+  public List<NodeId> listNodes(NodeId first, int minCount) {
+    List<NodeId> nodes = new ArrayList<>();
+    NodeLister.addNodes(partitions, first, minCount, nodes);
+    return nodes;
+  }
+
   public ChangeLog getChangeLog() {
     return new ChangeLog(partitions);
   }

@@ -18,106 +18,97 @@ import io.nomadtree.server.shard.LeaderFixture;
 import io.nomadtree.server.simulation.MemoryStore;
 import io.nomadtree.server.tree.Cell;
 import io.nomadtree.server.tree.TreeFixture;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
-/** Sources of copies whose values have 1 MB each. */
+/** Sources of copies whose values have 500 bytes or 1 MB each. */
 class SourceCacheTest {
   private static final String FIELD = "photo";
   private static final Value PHOTO = Values.ofText("x".repeat(1_000_000));
+  private static final Value SMALL_PHOTO = Values.ofText("x".repeat(500));
   private static final long TIMESTAMP = 1000;
 
-  private final SourcePageCache pages = new SourcePageCache();
+  private final SourcePageCache pages = new SourcePageCache(Runnable::run);
   private final List<ByteString> answeredPages = new ArrayList<>();
   private final List<NodeId> products = new ArrayList<>();
   private LeaderFixture leader;
 
   @Test
-  void prefetchesNeighborsOnlyUpToAByteLimit() {
-    SourceCache cache = createCache(20);
+  void missLoadsOnlyItsOwnCell() {
+    SourceCache cache = createCache(20, SMALL_PHOTO);
 
-    loadPhoto(cache, products.getFirst());
+    loadPhoto(cache, products.getFirst(), SMALL_PHOTO);
 
-    assertThat(countCachedPhotos(cache)).isBetween(2L, 6L);
+    assertThat(countCachedPhotos(cache)).isEqualTo(1);
   }
 
   @Test
   void evictsEntriesAboveAByteLimit() {
-    SourceCache cache = createCache(160);
+    SourceCache cache = createCache(160, PHOTO);
 
-    products.forEach(product -> loadPhoto(cache, product));
+    products.forEach(product -> loadPhoto(cache, product, PHOTO));
 
     assertThat(countCachedPhotos(cache)).isBetween(1L, 140L);
   }
 
   @Test
-  void answersASecondNodeWithTheSamePage() {
-    loadPhoto(createCache(3), products.getFirst());
-    SourceCache second = new SourceCache(leader.router());
+  void pagesOmitLargeValuesAndEndAtAByteLimit() {
+    SourceCache cache = createCache(20, PHOTO);
 
-    loadPhoto(second, products.getLast());
+    assertThat(loadFirstPage(cache)).isEqualTo(products.get(5));
+    assertThat(countCachedPhotos(cache)).isZero();
+  }
 
-    assertThat(countCachedPhotos(second)).isEqualTo(3);
-    assertThat(answeredPages).hasSize(2);
+  @Test
+  void answersASecondNodeWithTheSameCompressedPage() {
+    loadFirstPage(createCache(30, SMALL_PHOTO));
+    SourceCache second = new SourceCache(leader.router(), Runnable::run);
+
+    assertThat(loadFirstPage(second)).isNull();
+
+    assertThat(countCachedPhotos(second)).isEqualTo(30);
+    assertThat(answeredPages).hasSize(2).allMatch(page -> page.size() < 2000);
     assertThat(answeredPages.getLast()).isSameAs(answeredPages.getFirst());
   }
 
   @Test
-  void sendsPagesCompressed() {
-    SourceCache cache = createCache(3);
+  void backgroundReadsEnterThePoolOneAtATime() {
+    Deque<Runnable> pool = new ArrayDeque<>();
+    SourcePageCache cache = new SourcePageCache(pool::add);
+    List<Integer> order = new ArrayList<>();
 
-    loadPhoto(cache, products.getFirst());
+    IntStream.range(0, 3).forEach(index -> cache.runInBackground(() -> order.add(index)));
 
-    assertThat(countCachedPhotos(cache)).isEqualTo(3);
-    assertThat(answeredPages).singleElement().matches(page -> page.size() < 10_000);
+    for (int index = 0; index < 3; index++) {
+      assertThat(pool).hasSize(1);
+      pool.remove().run();
+    }
+    assertThat(order).containsExactly(0, 1, 2);
   }
 
-  @ParameterizedTest
-  @CsvSource({"20, 10, false", "20, 15, true", "5, 5, false", "5, 8, true"})
-  void readsAPageAgainOnlyIfAWriteLiesBetween(long finalThrough, long writeBound, boolean isRead) {
-    Cell first = new Cell(NodeId.ROOT, FIELD);
-    pages.findPage(first, 10, 0, 0, () -> ByteString.copyFromUtf8("old"));
-
-    ByteString page = pages.findPage(first, finalThrough, writeBound, 0, () -> ByteString.EMPTY);
-
-    assertThat(page.isEmpty()).isEqualTo(isRead);
+  private NodeId loadFirstPage(SourceCache cache) {
+    return leader.awaitResult(cache.loadPage(new Cell(new NodeId(1, 0, 0), FIELD)));
   }
 
-  @Test
-  void readsOnlyAFewPagesAtATimeAndAlwaysAnswersWithCachedOnes() {
-    assertThat(countFoundPages(0)).isEqualTo(4);
-    assertThat(countFoundPages(49)).isEqualTo(4);
-    assertThat(countFoundPages(50)).isEqualTo(5);
-    assertThat(countFoundPages(10_000)).isEqualTo(9);
-  }
-
-  private long countFoundPages(long nowMillis) {
-    return IntStream.range(0, 20)
-        .mapToObj(group -> new Cell(new NodeId(1, group, 0), FIELD))
-        .filter(first -> pages.findPage(first, 10, 0, nowMillis, () -> ByteString.EMPTY) != null)
-        .count();
-  }
-
-  private void loadPhoto(SourceCache cache, NodeId product) {
+  private void loadPhoto(SourceCache cache, NodeId product, Value photo) {
     SourceCache.Key key = new SourceCache.Key(product, FIELD, TIMESTAMP);
     Map<SourceCache.Key, RuleTree.Source> results = new ConcurrentHashMap<>();
     leader.awaitResult(cache.load(List.of(key), TIMESTAMP, results));
-    assertThat(results.get(key).value()).isEqualTo(PHOTO);
+    assertThat(results.get(key).value()).isEqualTo(photo);
   }
 
   private long countCachedPhotos(SourceCache cache) {
     return products.stream().filter(node -> cache.find(node, FIELD, TIMESTAMP) != null).count();
   }
 
-  /** The products are neighbors, because one transaction inserts them. */
-  private SourceCache createCache(int productCount) {
+  private SourceCache createCache(int productCount, Value photo) {
     MemoryStore store = new MemoryStore();
     TreeFixture tree = new TreeFixture(store, 1 << 20);
     PartitionWrite.Builder insert = TreeFixture.createRecord(1, 1);
@@ -129,13 +120,13 @@ class SourceCacheTest {
     tree.apply(insert.clearEdges());
     for (NodeId product : products) {
       PartitionWrite.Builder write = TreeFixture.createRecord(1, 2L + product.ordinal());
-      TreeFixture.addField(write, new Cell(product, FIELD), OperationKind.SET, 0).setOperand(PHOTO);
+      TreeFixture.addField(write, new Cell(product, FIELD), OperationKind.SET, 0).setOperand(photo);
       tree.apply(write);
       tree.compactAll(0);
     }
     leader = LeaderFixture.startLeader(store, TIMESTAMP);
     leader.router().addReplica(1, new SourceReplica());
-    return new SourceCache(leader.router());
+    return new SourceCache(leader.router(), Runnable::run);
   }
 
   private final class SourceReplica implements LocalReplica {
@@ -150,7 +141,7 @@ class SourceCacheTest {
               leader.leadership(), leader.gate(), pages, request.getInspection().getSources())
           .thenApply(
               answer -> {
-                answeredPages.addAll(answer.getPartitions(0).getNeighborPagesList());
+                answeredPages.add(answer.getPartitions(0).getPage().getHistories());
                 return ShardResponse.newBuilder()
                     .setInspection(InspectionResponse.newBuilder().setSources(answer))
                     .build();
