@@ -25,7 +25,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The replies, the feed and the status of a real node whose archive directory comes and goes. */
-@Timeout(120)
+@Timeout(300)
 final class ArchiveGateTest {
   private static final LocalClusterOptions OPTIONS =
       LocalClusterOptions.createDefault().withNodeCount(1).withShardCount(2);

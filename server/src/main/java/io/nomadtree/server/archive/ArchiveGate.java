@@ -21,7 +21,8 @@ import java.util.function.Supplier;
  * Thread-safe.
  */
 public final class ArchiveGate {
-  private static final long TIMEOUT_MILLIS = 5000;
+  /** The tests raise it for their nodes, which share their cores and one disk with many others. */
+  private static final long TIMEOUT_MILLIS = Long.getLong("nomadtree.archiveTimeoutMillis", 5000);
 
   /**
    * Applies after a timeout, until the archive answers again, unless it is required. An outage then
