@@ -18,10 +18,7 @@ import io.nomadtree.server.attachment.UploadName;
 import io.nomadtree.server.json.Arguments;
 import io.nomadtree.server.proto.AttachmentManifest;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.TimeUnit;
+import java.util.OptionalInt;
 
 /**
  * Stores the content of an attachment that a stored transaction writes. That transaction has been
@@ -29,11 +26,6 @@ import java.util.concurrent.TimeUnit;
  * own. Thread-safe; the methods block.
  */
 final class AttachmentUploads {
-  /** Below the time for which an SDK waits for a reply. */
-  private static final long MAX_COMPLETION_WAIT_MILLIS = 1500;
-
-  private static final long COMPLETION_RETENTION_SECONDS = 30;
-
   private record Upload(
       ClusterAccess cluster,
       Attachment attachment,
@@ -42,12 +34,7 @@ final class AttachmentUploads {
       AttachmentWork work) {}
 
   private final AttachmentStore store;
-
-  /**
-   * The running and recent checks of a hash. Each yields what {@link
-   * AttachmentStore#completeUpload} does.
-   */
-  private final Map<UploadName, CompletableFuture<Integer>> completions = new ConcurrentHashMap<>();
+  private final HashChecks hashChecks = new HashChecks();
 
   AttachmentUploads(AttachmentStore store) {
     this.store = store;
@@ -121,53 +108,24 @@ final class AttachmentUploads {
       store.storeWhole(upload.name, upload.attachment, upload.transaction, content);
       return createStoredReply(upload);
     }
+    if (!content.isEmpty()) {
+      hashChecks.discardFailure(upload.name);
+    }
     store.storeParts(upload.name, offset, content);
     if (!content.isEmpty() && offset + content.size() < size) {
       return createReply(Status.INCOMPLETE).setOffset(offset + content.size());
     }
-    CompletableFuture<Integer> completion = startCompletion(upload);
-    int storedBytes =
-        await(
-            completion
-                .copy()
-                .completeOnTimeout(-1, MAX_COMPLETION_WAIT_MILLIS, TimeUnit.MILLISECONDS));
-    if (storedBytes >= 0) {
-      completions.remove(upload.name, completion);
-    }
-    return storedBytes == size
+    OptionalInt storedBytes =
+        hashChecks.awaitCheck(
+            upload.name, size, () -> completeUpload(upload), upload.cluster.runtime().executor());
+    return storedBytes.equals(OptionalInt.of(size))
         ? createStoredReply(upload)
-        : createReply(Status.INCOMPLETE).setOffset(storedBytes < 0 ? size : storedBytes);
+        : createReply(Status.INCOMPLETE).setOffset(storedBytes.orElse(size));
   }
 
-  /**
-   * It goes on after the request, so that a slow store cannot make each attempt time out. A success
-   * stays for the next request, which would otherwise check the hash again.
-   */
-  private CompletableFuture<Integer> startCompletion(Upload upload) {
-    CompletableFuture<Integer> started = new CompletableFuture<>();
-    CompletableFuture<Integer> running = completions.putIfAbsent(upload.name, started);
-    if (running != null) {
-      return running;
-    }
-    Runnable removal = () -> completions.remove(upload.name, started);
-    return started.completeAsync(
-        () -> {
-          int storedBytes = 0;
-          try {
-            int foundBytes =
-                store.completeUpload(upload.name, upload.attachment, upload.transaction);
-            storedBytes = deleteIfErased(upload) ? 0 : foundBytes;
-            return storedBytes;
-          } finally {
-            if (storedBytes == upload.attachment.size()) {
-              CompletableFuture.delayedExecutor(COMPLETION_RETENTION_SECONDS, TimeUnit.SECONDS)
-                  .execute(removal);
-            } else {
-              removal.run();
-            }
-          }
-        },
-        upload.cluster.runtime().executor());
+  private int completeUpload(Upload upload) {
+    int storedBytes = store.completeUpload(upload.name, upload.attachment, upload.transaction);
+    return deleteIfErased(upload) ? 0 : storedBytes;
   }
 
   /** Call it after a write, which can have followed the erasure's own deletion. */
