@@ -19,11 +19,13 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -32,13 +34,24 @@ import org.jspecify.annotations.Nullable;
  * Calls one node as curl would, and checks every reply, and the body of every successful request,
  * against the OpenAPI description that the node serves. Texts write double quotes as single ones,
  * and the test's top-level path as a tilde. Thread-safe.
+ *
+ * @param resendTimeout for this long it resends a request that gets the status 503, as the protocol
+ *     tells clients to. A busy machine can delay a healthy leader enough for that reply
  */
 @SuppressWarnings("AnnotateFormatMethod")
-record ApiCaller(String url, String token, String topPath) {
+record ApiCaller(String url, String token, String topPath, Duration resendTimeout) {
   static final HttpClient HTTP =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
 
   private static final Map<String, Schema> SCHEMAS = new ConcurrentHashMap<>();
+
+  ApiCaller(String url, String token, String topPath) {
+    this(url, token, topPath, Duration.ofSeconds(30));
+  }
+
+  ApiCaller withoutResends() {
+    return new ApiCaller(url, token, topPath, Duration.ZERO);
+  }
 
   /** Throws {@link NomadtreeException} for an error reply. */
   JsonNode get(String pathAndQuery, Object... arguments) {
@@ -155,7 +168,12 @@ record ApiCaller(String url, String token, String topPath) {
   }
 
   private JsonNode send(HttpRequest request, @Nullable String body) {
+    Instant deadline = Instant.now().plus(resendTimeout);
     HttpResponse<String> response = exchange(request);
+    while (response.statusCode() == 503 && Instant.now().isBefore(deadline)) {
+      LockSupport.parkNanos(Duration.ofMillis(100).toNanos());
+      response = exchange(request);
+    }
     JsonNode reply = parse(response.body());
     if (response.statusCode() != 200) {
       checkSchema("/components/responses/Error", reply);

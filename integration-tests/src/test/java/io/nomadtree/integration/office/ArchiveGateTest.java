@@ -113,7 +113,8 @@ final class ArchiveGateTest {
         new ClusterOrigin(true, directory, ObjectStoreLocation.ofDirectory(archive));
     try (LocalCluster standby = LocalCluster.start(standbyDirectory, OPTIONS, origin)) {
       ApiCaller caller =
-          new ApiCaller(standby.getUrls().getFirst(), standby.getAdministratorToken(), "/");
+          new ApiCaller(standby.getUrls().getFirst(), standby.getAdministratorToken(), "/")
+              .withoutResends();
       assertFails(
           () -> caller.post("/v1/attachments/download", "{'attachment':'%s'}", value),
           "UNAVAILABLE",
@@ -169,7 +170,9 @@ final class ArchiveGateTest {
 
   private void startCluster(ClusterOrigin origin) throws IOException {
     cluster = LocalCluster.start(directory, OPTIONS, origin);
-    admin = new ApiCaller(cluster.getUrls().getFirst(), cluster.getAdministratorToken(), "/");
+    admin =
+        new ApiCaller(cluster.getUrls().getFirst(), cluster.getAdministratorToken(), "/")
+            .withoutResends();
   }
 
   private JsonNode insertNode(String name) {

@@ -61,7 +61,10 @@ class FeedFaultTest {
     try (LocalCluster cluster = LocalCluster.start(directory, options);
         ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
       String token = cluster.getAdministratorToken();
-      callers = cluster.getUrls().stream().map(url -> new ApiCaller(url, token, "/shop")).toList();
+      callers =
+          cluster.getUrls().stream()
+              .map(url -> new ApiCaller(url, token, "/shop").withoutResends())
+              .toList();
       call(api -> api.post("/v1/consumers/create", "{'name':'erp'}"));
       String start =
           call(api -> api.transact("top", formatInsert("/", "shop", "{}")))

@@ -24,7 +24,8 @@ class MissingShardTest {
         LocalClusterOptions.createDefault().withShardCount(3).withReplicaCount(1);
     try (LocalCluster cluster = LocalCluster.start(directory, options)) {
       ApiCaller admin =
-          new ApiCaller(cluster.getUrls().getFirst(), cluster.getAdministratorToken(), "/shop");
+          new ApiCaller(cluster.getUrls().getFirst(), cluster.getAdministratorToken(), "/shop")
+              .withoutResends();
       admin.commit("{'op':'insert','parent':'/','name':'shop'}");
       cluster.killNode(cluster.findLeader(3));
 
