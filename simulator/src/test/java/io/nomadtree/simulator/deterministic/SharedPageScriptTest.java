@@ -3,6 +3,7 @@ package io.nomadtree.simulator.deterministic;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nomadtree.client.TransactionBuilder;
+import io.nomadtree.client.store.MemoryStore;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.protocol.ReplicaStatus;
 import io.nomadtree.server.auth.Principal;
@@ -54,10 +55,14 @@ class SharedPageScriptTest extends ScriptedTestBase {
     assertThat(countEvents(PageCache.Event.HIT)).isGreaterThanOrEqualTo(DEVICE_COUNT);
   }
 
+  /** One large page would hold each changed product, and evict all small ones from the cache. */
   @Test
   void keepsPagesOfFirstSyncThatNoChangeAffects() {
     for (int i = 0; i < DEVICE_COUNT; i++) {
-      addReader();
+      SimulatedDevice reader = fleet.addDevice(createReaderPrincipal(), new MemoryStore());
+      reader.setPageBytes(1);
+      reader.getDevice().subscribe("/");
+      sync(reader);
       commit(office, tx -> repriceRandomProducts(tx, 1));
     }
 
@@ -171,8 +176,12 @@ class SharedPageScriptTest extends ScriptedTestBase {
   }
 
   private SimulatedDevice addReader() {
+    return addDevice(createReaderPrincipal());
+  }
+
+  private Principal createReaderPrincipal() {
     String subject = "reader-" + fleet.getDevices().size();
-    return addDevice(new Principal(subject, false, List.of("/west"), List.of(), List.of()));
+    return new Principal(subject, false, List.of("/west"), List.of(), List.of());
   }
 
   private long countEvents(PageCache.Event event) {
