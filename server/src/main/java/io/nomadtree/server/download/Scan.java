@@ -9,6 +9,7 @@ import io.nomadtree.server.proto.Anchor;
 import io.nomadtree.server.proto.ScanRequest;
 import io.nomadtree.server.proto.ScanResponse;
 import io.nomadtree.server.shard.ReadGate;
+import io.nomadtree.server.shard.ReadKeys;
 import io.nomadtree.server.shard.ShardState;
 import io.nomadtree.server.tree.ChangeFilter;
 import io.nomadtree.server.tree.PendingSummaryException;
@@ -18,7 +19,9 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -89,14 +92,29 @@ final class Scan {
     response.setTerm(term).setIsDistant(isDistant);
   }
 
-  /** Returns the partitions of the pending tasks. */
-  long[] listPartitions() {
-    long[] partitions = new long[tasks.size()];
-    int index = 0;
-    for (ScanTask task : tasks) {
-      partitions[index++] = task.node().placementKey();
+  /** Returns the {@link ReadKeys} of the pending tasks. */
+  long[] listReadKeys() {
+    LongStream.Builder keys = LongStream.builder();
+    tasks.forEach(task -> addReadKeys(task, keys));
+    return keys.build().toArray();
+  }
+
+  private void addReadKeys(ScanTask task, LongConsumer keys) {
+    if (isSnapshotRead() || !task.readsOnlyPositions()) {
+      keys.accept(task.node().placementKey());
+      return;
     }
-    return partitions;
+    ReadKeys.addHeaderKeys(task.node(), keys);
+    task.listNames().forEach(name -> keys.accept(ReadKeys.getNameKey(task.node(), name)));
+  }
+
+  private boolean isAdmitted(ScanTask task, ReadGate.Admission admission) {
+    if (admission.allows(task.node().placementKey())) {
+      return true;
+    }
+    LongStream.Builder keys = LongStream.builder();
+    addReadKeys(task, keys);
+    return keys.build().allMatch(admission::allows);
   }
 
   private void checkAccess() {
@@ -115,7 +133,7 @@ final class Scan {
 
   record Finished() implements Outcome {}
 
-  /** Commits in the partitions of the pending tasks are in doubt. */
+  /** Commits that the pending tasks read are in doubt. */
   record Blocked() implements Outcome {}
 
   /** The caller must run the scan again after {@code ready}, because it can then hold a permit. */
@@ -161,7 +179,7 @@ final class Scan {
       long placementKey = task.node().placementKey();
       if (!isOnThisShard.test(placementKey)) {
         foreignTasks.add(task);
-      } else if (!admission.allows(placementKey)) {
+      } else if (!isAdmitted(task, admission)) {
         deferredTasks.add(task);
       } else if (mayHaveLaterCommits && filter.getChangeBound(placementKey) > request.getTo()) {
         response.setHasLaterCommit(true);

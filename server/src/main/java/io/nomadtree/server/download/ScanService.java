@@ -15,6 +15,7 @@ import io.nomadtree.server.rpc.Futures;
 import io.nomadtree.server.shard.Leadership;
 import io.nomadtree.server.shard.PackedHistories;
 import io.nomadtree.server.shard.ReadGate;
+import io.nomadtree.server.shard.ReadKeys;
 import io.nomadtree.server.tree.Edge;
 import io.nomadtree.server.tree.NodeHistory;
 import io.nomadtree.server.tree.TreeReader;
@@ -24,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.LongStream;
 
 /**
  * Serves a shard leader's reads at a timestamp. Call it on the shard's scheduler; the reads
@@ -90,7 +92,7 @@ public final class ScanService {
   }
 
   private CompletableFuture<ScanResponse> continueScan(Scan scan, long timestamp) {
-    return gate.admit(timestamp, scan.listPartitions())
+    return gate.admit(timestamp, scan.listReadKeys())
         .thenCompose(admission -> runScan(scan, timestamp, admission, /* mayRead= */ false));
   }
 
@@ -114,7 +116,7 @@ public final class ScanService {
     List<NodeId> nodes = request.getNodesList().stream().map(NodeId::of).toList();
     long[] partitions = nodes.stream().mapToLong(NodeId::placementKey).toArray();
     long preferred = Math.max(request.getMinimumTimestamp(), request.getPreferredTimestamp());
-    return gate.admit(request.getMinimumTimestamp(), partitions)
+    return gate.admitHeaders(request.getMinimumTimestamp(), nodes)
         .thenCompose(_ -> gate.admit(preferred))
         .thenApplyAsync(
             admission -> {
@@ -136,18 +138,27 @@ public final class ScanService {
 
   public CompletableFuture<PathResponse> resolvePath(PathRequest request) {
     NodeId start = NodeId.of(request.getNode());
-    return gate.admit(request.getTimestamp(), start.placementKey())
+    LongStream.Builder keys = LongStream.builder();
+    ReadKeys.addHeaderKeys(start, keys);
+    request.getNamesList().stream()
+        .limit(1)
+        .forEach(name -> keys.add(ReadKeys.getNameKey(start, name)));
+    return gate.admit(request.getTimestamp(), keys.build().toArray())
         .thenApplyAsync(
-            _ -> followNames(start, request), leadership.getEnvironment().getBulkPool());
+            admission -> followNames(start, request, admission),
+            leadership.getEnvironment().getBulkPool());
   }
 
-  private PathResponse followNames(NodeId start, PathRequest request) {
+  /** Stops at another partition, and at a name that is in doubt. The caller continues there. */
+  private PathResponse followNames(
+      NodeId start, PathRequest request, ReadGate.Admission admission) {
     NodeId current = start;
     int nameCount = 0;
     long edgeTimestamp = 0;
     try (TreeReader reader = leadership.getState().getTree().openReader()) {
       while (nameCount < request.getNamesCount()
-          && current.placementKey() == start.placementKey()) {
+          && current.placementKey() == start.placementKey()
+          && admission.allows(ReadKeys.getNameKey(current, request.getNames(nameCount)))) {
         NodeId parent = current;
         long timestamp = request.getTimestamp();
         Function<String, List<Edge>> findEdges =

@@ -10,9 +10,11 @@ import io.nomadtree.server.storage.Messages;
 import io.nomadtree.server.tree.Ancestry;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -111,6 +113,29 @@ record ScanTask(
   /** Returns whether the task verifies an anchor. No page may be sent before it has run. */
   boolean hasCheck() {
     return kind == Kind.HEADER_CHECK || kind == Kind.EDGE_CHECK || kind == Kind.CHECKED_DELTA;
+  }
+
+  /** Returns whether it reads only the node's header, and the edges of {@link #listNames}. */
+  boolean readsOnlyPositions() {
+    return switch (kind) {
+      case HEADER_CHECK, EDGE_CHECK -> true;
+      case WALK, DELTA -> hasOnlyNames(scope) && (previous == null || hasOnlyNames(previous));
+      case LOG, STRUCTURE, INSERTS, FIELDS, LINKS, CHECKED_DELTA, NODE_FIELDS -> false;
+    };
+  }
+
+  private static boolean hasOnlyNames(Scope scope) {
+    return !scope.carriesFields() && !scope.carriesAllChildren();
+  }
+
+  /** Returns the names of the children that it looks up. */
+  Set<String> listNames() {
+    if (kind == Kind.EDGE_CHECK) {
+      return Set.of(Objects.requireNonNull(position).toStringUtf8());
+    }
+    Set<String> names = new HashSet<>(scope.namedChildren().keySet());
+    names.addAll(Objects.requireNonNullElse(previous, Scope.STUB).namedChildren().keySet());
+    return names;
   }
 
   ScanTask continueAs(Kind nextKind, @Nullable ByteString nextPosition) {

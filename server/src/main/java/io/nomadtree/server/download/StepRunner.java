@@ -57,8 +57,8 @@ final class StepRunner {
   }
 
   /**
-   * Returns null unless the result is cached. It reads nothing and waits for nothing. The partition
-   * of {@code task} is final at the request's watermark.
+   * Returns null unless the result is cached. It reads nothing and waits for nothing. What {@code
+   * task} reads is final at the request's watermark.
    */
   @Nullable Shared findCached(ScanTask task) {
     if (task.isDelta()) {
@@ -138,10 +138,12 @@ final class StepRunner {
   private long findEquivalentWatermark(ScanTask task) {
     long placementKey = task.node().placementKey();
     long changeBound = state.getTree().getChangeFilter().getChangeBound(placementKey);
-    // Only the later pages of a large walk are worth the lookups.
+    // Only the later pages of a large walk are worth the lookups. All walks share their results,
+    // so the whole partition must be final.
     if (changeBound <= request.getTo()
         || task.kind() != ScanTask.Kind.WALK
-        || task.position() == null) {
+        || task.position() == null
+        || task.readsOnlyPositions()) {
       return Math.min(request.getTo(), changeBound);
     }
     return cache.watermarks.find(

@@ -15,7 +15,6 @@ import io.nomadtree.server.tree.NodeReader;
 import io.nomadtree.server.tree.TreeReader;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.HashSet;
 import java.util.Iterator;
 import java.util.Objects;
 import java.util.Set;
@@ -222,8 +221,7 @@ final class SubtreeWalker {
       stack.push(new Frame(task, reader.getEdges().iterate(task.node(), since, to, position)));
       return;
     }
-    Set<String> names = new HashSet<>(task.scope().namedChildren().keySet());
-    names.addAll(Objects.requireNonNullElse(task.previous(), Scope.STUB).namedChildren().keySet());
+    Set<String> names = task.listNames();
     stack.push(
         new Frame(
             task, new NamedEdges(reader.getEdges(), task.node(), names, since, to, position)));

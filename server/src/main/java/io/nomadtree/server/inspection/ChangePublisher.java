@@ -8,6 +8,7 @@ import io.nomadtree.server.proto.FieldWrite;
 import io.nomadtree.server.proto.PartitionWrite;
 import io.nomadtree.server.proto.ShardNotice;
 import io.nomadtree.server.rpc.Futures;
+import io.nomadtree.server.rpc.MissingShards;
 import io.nomadtree.server.rpc.ShardRouter;
 import io.nomadtree.server.shard.Leadership;
 import io.nomadtree.server.shard.ShardState;
@@ -40,9 +41,13 @@ final class ChangePublisher {
   private static final int HEAP_BYTES_PER_NAME = 48;
   private static final int READ_BYTES = 1 << 20;
 
-  /** The paths of a segment. Those of {@link #TOO_MANY} are not listed. */
-  private record PathList(List<ChangedPath> paths, long heapBytes) {
-    static final PathList TOO_MANY = new PathList(List.of(), MAX_PATH_HEAP_BYTES + 1L);
+  /**
+   * The paths of a segment. Those of {@link #TOO_MANY} are not listed.
+   *
+   * @param isPartial whether it lacks paths that need an unavailable shard
+   */
+  private record PathList(List<ChangedPath> paths, long heapBytes, boolean isPartial) {
+    static final PathList TOO_MANY = new PathList(List.of(), MAX_PATH_HEAP_BYTES + 1L, false);
   }
 
   /** The changes of the write batches in {@code (after, last]}. */
@@ -83,7 +88,7 @@ final class ChangePublisher {
                   .setTokenEndingsDigest(state.getTokenEndings().getDigest())
                   .setAfterBatchNumber(last)
                   .setChanges(ChangedPaths.newBuilder().setBatchNumber(last));
-          // Without the paths, which can need an unavailable shard, it still wakes the feed.
+          // Without the paths, it still wakes the feed.
           return after == last
               ? CompletableFuture.completedFuture(notice.build())
               : listChanges(after)
@@ -107,7 +112,8 @@ final class ChangePublisher {
                 return reply.setHasGap(true).build();
               }
               lists.forEach(list -> reply.addAllPaths(list.paths));
-              return reply.build();
+              boolean isPartial = lists.stream().anyMatch(PathList::isPartial);
+              return reply.setHasGap(isPartial).setIsGapPartial(isPartial).build();
             });
   }
 
@@ -176,11 +182,16 @@ final class ChangePublisher {
       return CompletableFuture.completedFuture(PathList.TOO_MANY);
     }
     List<NodeId> nodes = targets.keySet().stream().map(Target::node).toList();
-    return NodePositions.load(router, nodes, targets.values().stream().reduce(0L, Math::max), pool)
-        .thenApply(positions -> listPaths(targets, positions));
+    long last = targets.values().stream().reduce(0L, Math::max);
+    long first = targets.values().stream().reduce(last, Math::min);
+    MissingShards missingShards = new MissingShards(/* isAllowed= */ true);
+    return NodePositions.loadRange(router, missingShards, nodes, first, last, pool)
+        .thenApply(
+            positions -> listPaths(targets, positions, !missingShards.listShardIds().isEmpty()));
   }
 
-  private static PathList listPaths(Map<Target, Long> targets, NodePositions positions) {
+  private static PathList listPaths(
+      Map<Target, Long> targets, NodePositions positions, boolean lacksShard) {
     List<ChangedPath> paths = new ArrayList<>();
     long heapBytes = 0;
     for (Map.Entry<Target, Long> target : targets.entrySet()) {
@@ -196,7 +207,7 @@ final class ChangePublisher {
         return PathList.TOO_MANY;
       }
     }
-    return new PathList(paths, heapBytes);
+    return new PathList(paths, heapBytes, lacksShard && paths.size() < targets.size());
   }
 
   private static ChangedPath createChangedPath(

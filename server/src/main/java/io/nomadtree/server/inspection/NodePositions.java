@@ -43,6 +43,7 @@ public final class NodePositions implements Ancestry {
   private final ShardRouter router;
   private final MissingShards missingShards;
   private final Executor executor;
+  private final long oldestTimestamp;
   private final long timestamp;
   private final Map<NodeId, NodeHistory> histories = new HashMap<>();
   private final Set<NodeId> missingNodes;
@@ -51,8 +52,10 @@ public final class NodePositions implements Ancestry {
       ShardRouter router,
       MissingShards missingShards,
       Collection<NodeId> nodes,
+      long oldestTimestamp,
       long timestamp,
       Executor executor) {
+    this.oldestTimestamp = oldestTimestamp;
     this.executor = executor;
     this.missingShards = missingShards;
     this.router = router;
@@ -75,7 +78,19 @@ public final class NodePositions implements Ancestry {
       Collection<NodeId> nodes,
       long timestamp,
       Executor executor) {
-    NodePositions positions = new NodePositions(router, missingShards, nodes, timestamp, executor);
+    return loadRange(router, missingShards, nodes, /* oldestTimestamp= */ 0, timestamp, executor);
+  }
+
+  /** As {@link #load}, without the ancestors that the nodes had left by {@code oldestTimestamp}. */
+  static CompletableFuture<NodePositions> loadRange(
+      ShardRouter router,
+      MissingShards missingShards,
+      Collection<NodeId> nodes,
+      long oldestTimestamp,
+      long timestamp,
+      Executor executor) {
+    NodePositions positions =
+        new NodePositions(router, missingShards, nodes, oldestTimestamp, timestamp, executor);
     return Futures.repeat(
             executor,
             () -> router.route(positions::requestHeaders).thenApply(positions::addHeaders))
@@ -181,9 +196,12 @@ public final class NodePositions implements Ancestry {
   private void addHistory(NodeId node, NodeHistory history) {
     histories.put(node, history);
     missingNodes.remove(node);
-    for (Header header : history.headers()) {
+    for (Header header : history.headers().reversed()) {
       if (!histories.containsKey(header.parent())) {
         missingNodes.add(header.parent());
+      }
+      if (header.writer().timestamp() <= oldestTimestamp) {
+        break;
       }
     }
   }

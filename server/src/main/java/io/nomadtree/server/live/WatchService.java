@@ -44,6 +44,9 @@ public final class WatchService {
   /** It outlasts an election. A node that no shard has answered for this long may be cut off. */
   private static final long MAX_SILENCE_MILLIS = 5000;
 
+  /** An outage can cause a partial gap with each commit, and each makes all devices sync. */
+  private static final long PARTIAL_GAP_INTERVAL_MILLIS = 30_000;
+
   /** Bounds the heap of the index. A name in a subscribed or excluded path counts as one. */
   private static final int MAX_NAME_COUNT = 2_000_000;
 
@@ -93,6 +96,8 @@ public final class WatchService {
   private @Nullable ShardFollower follower;
 
   private long nameCount;
+  private long nextPartialGapMillis = Long.MIN_VALUE;
+  private boolean hasPartialGap;
   private int silentTickCount;
   private boolean isClosed;
 
@@ -177,6 +182,11 @@ public final class WatchService {
     long nowMillis = environment.getMonotonicMillis();
     scheduler.schedule(this::runTick, TICK_MILLIS);
     endStreamsIfIsolated();
+    if (hasPartialGap && nowMillis >= nextPartialGapMillis) {
+      hasPartialGap = false;
+      nextPartialGapMillis = nowMillis + PARTIAL_GAP_INTERVAL_MILLIS;
+      notifyAllStreams();
+    }
     sendNotifications();
     while (watchers.getFirst().lastFrameMillis <= nowMillis - HEARTBEAT_INTERVAL_MILLIS) {
       sendFrame(watchers.getFirst(), WatchFrame.getDefaultInstance(), nowMillis);
@@ -202,14 +212,19 @@ public final class WatchService {
   }
 
   private void addChanges(ChangedPaths changes) {
-    if (changes.getHasGap()) {
-      watchers.forEach(watcher -> pendingTimestamps.put(watcher, UNKNOWN_TIMESTAMP));
+    hasPartialGap |= changes.getIsGapPartial();
+    if (changes.getHasGap() && !changes.getIsGapPartial()) {
+      notifyAllStreams();
     } else if (changes.getPathsCount() > 0) {
       index.matchChanges(
           changes.getPathsList(),
           (watcher, timestamp) -> pendingTimestamps.merge(watcher, timestamp, Math::max));
       sendNotifications();
     }
+  }
+
+  private void notifyAllStreams() {
+    watchers.forEach(watcher -> pendingTimestamps.put(watcher, UNKNOWN_TIMESTAMP));
   }
 
   private void endRevokedStreams(Set<String> subjects) {

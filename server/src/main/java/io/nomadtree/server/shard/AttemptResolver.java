@@ -26,6 +26,9 @@ final class AttemptResolver {
   /** In log rounds: twice the age of a usual attempt. */
   private static final int POLL_ROUND_COUNT = 8;
 
+  /** Well above the time of an election. */
+  private static final long OUTAGE_MILLIS = 5000;
+
   private final Leadership leadership;
   private final ShardRouter router;
   private final LockTable lockTable;
@@ -41,6 +44,14 @@ final class AttemptResolver {
     this.router = router;
     this.lockTable = lockTable;
     this.abortHandler = abortHandler;
+  }
+
+  /** Returns whether the decision of {@code holder} is unlikely to arrive within seconds. */
+  boolean isCoordinatorDown(LockHolder holder) {
+    return holder.hasFailedCall
+        && !holder.isFinishing
+        && leadership.getEnvironment().getMonotonicMillis() - holder.lastContactMillis
+            > OUTAGE_MILLIS;
   }
 
   /** Call it after a read has begun to wait for {@code holder}. */
@@ -102,11 +113,15 @@ final class AttemptResolver {
             ShardRequest.newBuilder().setResolve(holder.attempt).setReadTimestamp(readTimestamp)),
         leadership.getExecutor(),
         response -> handleResponse(holder, readTimestamp, response),
-        _ -> holder.isResolving = false);
+        _ -> {
+          holder.isResolving = false;
+          holder.hasFailedCall = true;
+        });
   }
 
   private void handleResponse(LockHolder holder, long readTimestamp, ShardResponse response) {
     holder.isResolving = false;
+    holder.hasFailedCall = false;
     holder.lastContactMillis = leadership.getEnvironment().getMonotonicMillis();
     if (!response.getIsAborted()) {
       holder.setLowestTimestamp(Math.max(holder.lowestTimestamp, response.getTimestamp()));

@@ -21,8 +21,7 @@ public record LeaseService(Leadership leadership, Participant participant, ReadG
           LeasedHistories.newBuilder().setRevokedThrough(leases.revokeLeases(nodes)).build());
     }
     long minimum = request.getMinimumTimestamp();
-    long[] partitions = nodes.stream().mapToLong(NodeId::placementKey).toArray();
-    return gate.admit(minimum, partitions)
+    return gate.admitHeaders(minimum, nodes)
         .thenCombine(leases.coverShortLease(), (_, _) -> nodes)
         .thenComposeAsync(_ -> readAndLease(nodes, minimum), leadership.getExecutor());
   }

@@ -27,7 +27,7 @@ final class LockHolder {
   /** By read number. The release can take hours, so a read that times out removes its own. */
   final Map<Long, WaitingRead> waitingReads = new LinkedHashMap<>();
 
-  PartitionSet writtenPartitions = PartitionSet.EMPTY;
+  WrittenKeys writtenKeys = WrittenKeys.EMPTY;
 
   /** When its coordinator last answered the {@link AttemptResolver}, or else the first grant. */
   long lastContactMillis;
@@ -50,6 +50,9 @@ final class LockHolder {
 
   /** Of the coordinator's log. It is from before the first answer, and so before the decision. */
   @Nullable CommitWitness witness;
+
+  /** Whether the {@link AttemptResolver}'s last call to its coordinator has failed. */
+  boolean hasFailedCall;
 
   boolean hasExclusivePartition;
   boolean isFinishing;

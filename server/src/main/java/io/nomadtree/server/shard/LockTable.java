@@ -107,7 +107,7 @@ final class LockTable {
         holder.locks.add(entry);
       }
     }
-    holder.writtenPartitions = PartitionSet.listWritten(holder.locks);
+    holder.writtenKeys = WrittenKeys.listWritten(holder.locks);
     return holder;
   }
 

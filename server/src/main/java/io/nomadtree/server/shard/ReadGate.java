@@ -1,5 +1,6 @@
 package io.nomadtree.server.shard;
 
+import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Timestamps;
 import io.nomadtree.server.proto.ShardCounters;
 import io.nomadtree.server.proto.ShardEntry;
@@ -9,6 +10,7 @@ import io.nomadtree.server.runtime.Scheduler;
 import io.nomadtree.server.runtime.StageEvent;
 import io.nomadtree.server.time.ClusterTime;
 import io.nomadtree.server.tree.NodeHistory;
+import io.nomadtree.server.tree.TreeReader;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -17,9 +19,9 @@ import java.util.function.Predicate;
 
 /**
  * Decides when a snapshot at a timestamp is final on this shard. That takes a durable promise that
- * all later proposals are higher, and that each prepared attempt in the partitions that are read
- * has ended or commits above it. A deposed leader is safe too: its successors start above the
- * logged ceiling. Confined to the shard's scheduler.
+ * all later proposals are higher, and that each prepared attempt that can write one of the read's
+ * {@link ReadKeys} has ended or commits above it. A deposed leader is safe too: its successors
+ * start above the logged ceiling. Confined to the shard's scheduler.
  */
 public final class ReadGate {
   /**
@@ -33,30 +35,36 @@ public final class ReadGate {
 
   private static final long WAIT_TIMEOUT_MILLIS = 3000;
 
-  private record Blocker(long lowestTimestamp, PartitionSet partitions) {}
+  /**
+   * Applies behind an attempt whose coordinator's shard is down. A waiting sync holds permits that
+   * the syncs of other scopes need, and its verdicts.
+   */
+  private static final long OUTAGE_WAIT_TIMEOUT_MILLIS = 50;
+
+  private record Blocker(long lowestTimestamp, WrittenKeys keys) {}
 
   /** The permission to read at one timestamp. Immutable and thread-safe. */
   public static final class Admission {
-    private final long[] sortedPartitions;
+    private final long[] sortedKeys;
     private final List<Blocker> blockers;
 
-    private Admission(long[] sortedPartitions, List<Blocker> blockers) {
-      this.sortedPartitions = sortedPartitions;
+    private Admission(long[] sortedKeys, List<Blocker> blockers) {
+      this.sortedKeys = sortedKeys;
       this.blockers = blockers;
     }
 
-    /** Returns whether a reader that is opened from now on sees the partition's final snapshot. */
-    public boolean allows(long placementKey) {
+    /** Returns whether a reader that is opened from now on sees the final data of {@code key}. */
+    public boolean allows(long key) {
       // An attempt that has locked one of those since the read arrived has a higher proposal.
-      return Arrays.binarySearch(sortedPartitions, placementKey) >= 0
-          || getLowestPendingTimestamp(placementKey) == NodeHistory.LATEST;
+      return Arrays.binarySearch(sortedKeys, key) >= 0
+          || getLowestPendingTimestamp(key) == NodeHistory.LATEST;
     }
 
-    /** Returns the lowest timestamp that can still commit in the partition, or LATEST. */
-    public long getLowestPendingTimestamp(long placementKey) {
+    /** Returns the lowest timestamp at which {@code key} can still be written, or LATEST. */
+    public long getLowestPendingTimestamp(long key) {
       long lowest = NodeHistory.LATEST;
       for (Blocker blocker : blockers) {
-        if (blocker.partitions.contains(placementKey)) {
+        if (blocker.keys.contains(key)) {
           lowest = Math.min(lowest, blocker.lowestTimestamp);
         }
       }
@@ -80,13 +88,38 @@ public final class ReadGate {
   }
 
   /**
-   * Completes on the scheduler once {@code partitions} can be read at {@code timestamp}, which the
-   * caller has confirmed to be in the past. Other partitions may or may not be allowed.
+   * Completes on the scheduler once {@code keys} can be read at {@code timestamp}, which the caller
+   * has confirmed to be in the past. Other keys may or may not be allowed.
    */
-  public CompletableFuture<Admission> admit(long timestamp, long... partitions) {
-    long[] sorted = partitions.clone();
+  public CompletableFuture<Admission> admit(long timestamp, long... keys) {
+    long[] sorted = keys.clone();
     Arrays.sort(sorted);
-    return admit(timestamp, sorted, holder -> holder.writtenPartitions.containsAny(sorted));
+    return admit(timestamp, sorted, holder -> holder.writtenKeys.containsAny(sorted));
+  }
+
+  /** As {@link #admit}, for the headers of {@code nodes} and of their local ancestors. */
+  public CompletableFuture<Admission> admitHeaders(long timestamp, List<NodeId> nodes) {
+    return admit(timestamp, nodes.stream().mapToLong(ReadKeys::getStructureKey).toArray())
+        .thenCompose(
+            admission ->
+                nodes.stream().allMatch(node -> admission.allows(node.placementKey()))
+                    ? CompletableFuture.completedFuture(admission)
+                    : admitAbsentNodes(timestamp, nodes));
+  }
+
+  /** A node without a header can be one that a prepared attempt creates. */
+  private CompletableFuture<Admission> admitAbsentNodes(long timestamp, List<NodeId> nodes) {
+    return CompletableFuture.supplyAsync(
+            () -> {
+              try (TreeReader reader = leadership.getState().getTree().openReader()) {
+                return nodes.stream()
+                    .filter(node -> reader.getHistory(node).isEmpty())
+                    .mapToLong(NodeId::placementKey)
+                    .toArray();
+              }
+            },
+            leadership.getEnvironment().getCommitPool())
+        .thenComposeAsync(partitions -> admit(timestamp, partitions), leadership.getExecutor());
   }
 
   /** As {@link #admit}, but waits for every attempt that could commit at or below the timestamp. */
@@ -96,11 +129,11 @@ public final class ReadGate {
 
   /** As {@link #admitAll}, but it does not wait for an attempt that only reads on this shard. */
   public CompletableFuture<Admission> admitAllPartitions(long timestamp) {
-    return admit(timestamp, new long[0], holder -> !holder.writtenPartitions.isEmpty());
+    return admit(timestamp, new long[0], holder -> !holder.writtenKeys.isEmpty());
   }
 
   private CompletableFuture<Admission> admit(
-      long timestamp, long[] sortedPartitions, Predicate<LockHolder> overlapsRead) {
+      long timestamp, long[] sortedKeys, Predicate<LockHolder> overlapsRead) {
     leadership.observe(timestamp);
     List<CompletableFuture<Void>> conditions = new ArrayList<>(0);
     long lead = getCeilingLead(timestamp);
@@ -129,8 +162,7 @@ public final class ReadGate {
     }
     awaitedHolders.forEach(resolver::schedulePush);
     if (conditions.isEmpty()) {
-      return CompletableFuture.completedFuture(
-          new Admission(sortedPartitions, getBlockers(timestamp)));
+      return CompletableFuture.completedFuture(new Admission(sortedKeys, getBlockers(timestamp)));
     }
     CompletableFuture<Admission> result = new CompletableFuture<>();
     String message =
@@ -141,12 +173,14 @@ public final class ReadGate {
               awaitedHolders.forEach(holder -> holder.waitingReads.remove(readNumber));
               result.completeExceptionally(Futures.createUnavailable(message));
             },
-            WAIT_TIMEOUT_MILLIS);
+            awaitedHolders.stream().anyMatch(resolver::isCoordinatorDown)
+                ? OUTAGE_WAIT_TIMEOUT_MILLIS
+                : WAIT_TIMEOUT_MILLIS);
     leadership.whenDone(
         CompletableFuture.allOf(conditions.toArray(CompletableFuture<?>[]::new)),
         () -> {
           timer.cancel();
-          result.complete(new Admission(sortedPartitions, getBlockers(timestamp)));
+          result.complete(new Admission(sortedKeys, getBlockers(timestamp)));
         });
     return StageEvent.start("gate", leadership.getShardId()).finishWith(result);
   }
@@ -196,8 +230,8 @@ public final class ReadGate {
   private List<Blocker> getBlockers(long timestamp) {
     List<Blocker> blockers = new ArrayList<>();
     for (LockHolder holder : lockTable.getHolders()) {
-      if (holder.lowestTimestamp <= timestamp && !holder.writtenPartitions.isEmpty()) {
-        blockers.add(new Blocker(holder.lowestTimestamp, holder.writtenPartitions));
+      if (holder.lowestTimestamp <= timestamp && !holder.writtenKeys.isEmpty()) {
+        blockers.add(new Blocker(holder.lowestTimestamp, holder.writtenKeys));
       }
     }
     return blockers;

@@ -14,6 +14,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class KeepAliveSink implements NodeService.FrameSink {
   private static final long INTERVAL_MILLIS = 900;
+
+  /** Nearly all downloads end by then, and share a packet with the verdicts. */
+  private static final long MAX_HOLD_MILLIS = 100;
+
   private static final SyncFrame KEEP_ALIVE =
       SyncFrame.newBuilder().setVerdicts(VerdictBatch.getDefaultInstance()).build();
 
@@ -29,6 +33,9 @@ final class KeepAliveSink implements NodeService.FrameSink {
   }
 
   synchronized void start() {
+    if (timer != null) {
+      timer.cancel();
+    }
     timer = scheduler.schedule(this::sendKeepAlive, INTERVAL_MILLIS);
   }
 
@@ -51,6 +58,10 @@ final class KeepAliveSink implements NodeService.FrameSink {
   /** If the download stalls, the next frame is an empty one. */
   @Override
   public synchronized CompletableFuture<Void> sendWithNext(SyncFrame frame) {
+    if (timer != null && !isClosed) {
+      timer.cancel();
+      timer = scheduler.schedule(this::sendKeepAlive, MAX_HOLD_MILLIS);
+    }
     lastSend = lastSend.thenCompose(_ -> sink.sendWithNext(frame));
     return lastSend;
   }
