@@ -263,7 +263,9 @@ final class Attempt {
     roundCount++;
     int lockTimeoutMillis = isOrdered ? computeOrderedTimeoutMillis() : SHORT_LOCK_TIMEOUT_MILLIS;
     Map<Integer, PrepareRequest> requests = new TreeMap<>();
-    shardRounds = needs.encodeByShard(shardMap, mode == AttemptPlan.Mode.REHEARSAL);
+    shardRounds =
+        needs.encodeByShard(
+            shardMap, router.getClusterVersion(), mode == AttemptPlan.Mode.REHEARSAL);
     for (Map.Entry<Integer, ShardRound> round : shardRounds.entrySet()) {
       int shardId = round.getKey();
       ByteString locks = round.getValue().getLocks();

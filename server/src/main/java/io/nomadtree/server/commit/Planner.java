@@ -7,6 +7,7 @@ import io.nomadtree.core.codec.DecodedOperation;
 import io.nomadtree.core.rules.CompiledRules;
 import io.nomadtree.protocol.Operation;
 import io.nomadtree.server.proto.LockMode;
+import io.nomadtree.server.rpc.ClusterVersion;
 import io.nomadtree.server.rpc.ShardMap;
 import io.nomadtree.server.rules.SourceLoader;
 import io.nomadtree.server.shard.ListSelection;
@@ -39,7 +40,7 @@ final class Planner {
   static Set<Integer> listShardIds(QueuedTransaction transaction, ShardMap shardMap) {
     List<QueuedTransaction> chunk = List.of(transaction);
     return plan(chunk, new ReadSet(chunk), CompiledRules.NONE)
-        .encodeByShard(shardMap, /* isRehearsal= */ false)
+        .encodeByShard(shardMap, ClusterVersion.UNKNOWN, /* isRehearsal= */ false)
         .keySet();
   }
 

@@ -4,6 +4,7 @@ import io.nomadtree.core.NodeId;
 import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.server.proto.LockTarget;
 import io.nomadtree.server.proto.SinceQuery;
+import io.nomadtree.server.rpc.ClusterVersion;
 import io.nomadtree.server.rpc.KeyRange;
 import io.nomadtree.server.rpc.ShardMap;
 import io.nomadtree.server.shard.FieldQuery;
@@ -265,13 +266,14 @@ final class ReadRequests {
    * Returns the round, in ascending shard order, and records its locks as held. Any round but the
    * first needs {@link #planNextRound} before.
    */
-  SortedMap<Integer, ShardRound> encodeByShard(ShardMap shardMap, boolean isRehearsal) {
+  SortedMap<Integer, ShardRound> encodeByShard(
+      ShardMap shardMap, ClusterVersion version, boolean isRehearsal) {
     RoundsByShard rounds = new RoundsByShard(facts, shardMap);
     for (LockState state : locks) {
       state.held = Objects.requireNonNull(state.needed);
       state.needed = null;
       if (!isRehearsal) {
-        rounds.get(state.node).addLock(state.getKey(), state.held);
+        rounds.get(state.node).addLock(state.getKey(), state.held.forVersion(version));
       } else if (state.isPartition() || state.target == LockTarget.RESOLUTION) {
         rounds.get(state.node).addLock(state.getKey(), Lock.READ);
       }

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param lowerBound the highest {@code min} of its guards
  * @param upperBound the lowest {@code max} of its guards
  * @param failsBelow below this value every one of its guards fails, so it changes nothing
+ * @param failsAbove above this value every one of its guards fails
  * @param constraint what its rules require of the other holders
  * @param hasFraction whether one of its deltas is not an integer
  * @param hasFallbacks whether each of its operations has an {@code otherwise}
@@ -29,9 +30,23 @@ public record Escrow(
     @Nullable BigDecimal lowerBound,
     @Nullable BigDecimal upperBound,
     @Nullable BigDecimal failsBelow,
+    @Nullable BigDecimal failsAbove,
     CounterConstraint constraint,
     boolean hasFraction,
     boolean hasFallbacks) {
+
+  /** The values that a number can have after any subset of some additions. */
+  private record Range(BigDecimal lowest, BigDecimal highest) {
+    static Range of(Value value, List<Escrow> holders) {
+      BigDecimal lowest = Values.toNumber(value);
+      BigDecimal highest = lowest;
+      for (Escrow holder : holders) {
+        lowest = lowest.add(holder.decrease);
+        highest = highest.add(holder.increase);
+      }
+      return new Range(lowest, highest);
+    }
+  }
 
   /** The values are decimals. {@code operand} is the delta, which is absent for an expect. */
   static Escrow of(
@@ -42,12 +57,14 @@ public record Escrow(
       CounterConstraint constraint) {
     BigDecimal delta = Values.toNumber(operand);
     BigDecimal lowerBound = min == null ? null : Values.toNumber(min);
+    BigDecimal upperBound = max == null ? null : Values.toNumber(max);
     return new Escrow(
         delta.min(BigDecimal.ZERO),
         delta.max(BigDecimal.ZERO),
         lowerBound,
-        max == null ? null : Values.toNumber(max),
+        upperBound,
         lowerBound == null ? null : lowerBound.subtract(delta),
+        upperBound == null ? null : upperBound.subtract(delta),
         constraint,
         delta.scale() > 0 && delta.stripTrailingZeros().scale() > 0,
         hasFallback);
@@ -58,13 +75,15 @@ public record Escrow(
     return hasFraction || !constraint.isEmpty();
   }
 
-  static Escrow read(PackedReader input, boolean isExtended, boolean hasFallbacks) {
+  static Escrow read(
+      PackedReader input, boolean hasFailsAbove, boolean isExtended, boolean hasFallbacks) {
     return new Escrow(
         Decimals.parse(input.readText()),
         Decimals.parse(input.readText()),
         parse(input.readText()),
         parse(input.readText()),
         parse(input.readText()),
+        hasFailsAbove ? parse(input.readText()) : null,
         isExtended
             ? new CounterConstraint(
                 parse(input.readText()), parse(input.readText()), input.readInt() != 0)
@@ -79,12 +98,29 @@ public record Escrow(
     output.writeText(format(lowerBound));
     output.writeText(format(upperBound));
     output.writeText(format(failsBelow));
+    if (failsAbove != null) {
+      output.writeText(format(failsAbove));
+    }
     if (isExtended()) {
       output.writeText(format(constraint.min()));
       output.writeText(format(constraint.max()));
       output.writeInt(constraint.isInteger() ? 1 : 0);
       output.writeInt(hasFraction ? 1 : 0);
     }
+  }
+
+  /** Returns an escrow that shares its field in fewer cases, and that release 0.4.0 can decode. */
+  Escrow withoutFailsAbove() {
+    return new Escrow(
+        decrease,
+        increase,
+        lowerBound,
+        upperBound,
+        failsBelow,
+        null,
+        constraint,
+        hasFraction,
+        hasFallbacks);
   }
 
   Escrow add(Escrow other) {
@@ -124,35 +160,44 @@ public record Escrow(
     if (!value.hasDecimal()) {
       return false;
     }
-    BigDecimal lowest = Values.toNumber(value);
-    BigDecimal highest = lowest;
-    for (Escrow holder : holders) {
-      highest = highest.add(holder.increase);
-    }
+    Range possible = Range.of(value, holders);
     List<Escrow> remaining = new ArrayList<>(holders.size());
     for (Escrow holder : holders) {
-      if (!holder.fallsBackUpTo(highest)) {
+      if (!holder.fallsBackWithin(possible)) {
         remaining.add(holder);
-        lowest = lowest.add(holder.decrease);
       }
     }
     if (remaining.size() <= 1) {
       return true;
     }
+    Range range = remaining.size() == holders.size() ? possible : Range.of(value, remaining);
     boolean allPass = true;
     boolean allFail = true;
     for (Escrow holder : remaining) {
-      allPass &=
-          (holder.lowerBound == null || lowest.compareTo(holder.lowerBound) >= 0)
-              && (holder.upperBound == null || highest.compareTo(holder.upperBound) <= 0);
-      allFail &= holder.failsBelow != null && highest.compareTo(holder.failsBelow) < 0;
+      allPass &= holder.passesWithin(range);
+      allFail &= holder.failsWithin(range);
     }
     return allFail || (allPass && keepsConstraints(remaining, () -> value));
   }
 
-  /** Returns whether it only runs fallbacks if the value is at most {@code highest}. */
-  boolean fallsBackUpTo(BigDecimal highest) {
-    return hasFallbacks && failsBelow != null && highest.compareTo(failsBelow) < 0;
+  /** Returns whether it only runs fallbacks, whichever of {@code others} add to {@code value}. */
+  boolean fallsBackAfter(List<Escrow> others, Value value) {
+    return value.hasDecimal() && fallsBackWithin(Range.of(value, others));
+  }
+
+  private boolean fallsBackWithin(Range range) {
+    return hasFallbacks && failsWithin(range);
+  }
+
+  private boolean failsWithin(Range range) {
+    return (failsBelow != null && range.highest.compareTo(failsBelow) < 0)
+        || (failsAbove != null && range.lowest.compareTo(failsAbove) > 0);
+  }
+
+  /** {@code range} includes the results of its own additions. */
+  private boolean passesWithin(Range range) {
+    return (lowerBound == null || range.lowest.compareTo(lowerBound) >= 0)
+        && (upperBound == null || range.highest.compareTo(upperBound) <= 0);
   }
 
   /**
@@ -185,6 +230,7 @@ public record Escrow(
         select(lowerBound, other.lowerBound, BigDecimal::max),
         select(upperBound, other.upperBound, BigDecimal::min),
         failsBelow == null || other.failsBelow == null ? null : failsBelow.min(other.failsBelow),
+        failsAbove == null || other.failsAbove == null ? null : failsAbove.max(other.failsAbove),
         constraint.intersect(other.constraint),
         hasFraction || other.hasFraction,
         hasFallbacks && other.hasFallbacks);

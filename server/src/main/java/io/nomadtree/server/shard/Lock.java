@@ -6,6 +6,7 @@ import io.nomadtree.core.rules.CounterConstraint;
 import io.nomadtree.protocol.OperationKind;
 import io.nomadtree.protocol.Value;
 import io.nomadtree.server.proto.LockMode;
+import io.nomadtree.server.rpc.ClusterVersion;
 import java.util.function.BinaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +27,9 @@ public record Lock(LockMode mode, @Nullable Escrow escrow) {
 
   /** Set in the encoded mode if {@link Escrow#hasFallbacks}. */
   private static final int FALLBACKS_FLAG = 32;
+
+  /** Set in the encoded mode if the escrow has {@link Escrow#failsAbove}. */
+  private static final int FAILS_ABOVE_FLAG = 128;
 
   /**
    * A longer operand locks its field alone. Applying it copies it into each version of the later
@@ -74,7 +78,8 @@ public record Lock(LockMode mode, @Nullable Escrow escrow) {
 
   static Lock read(PackedReader input) {
     int tag = input.readInt();
-    LockMode mode = LockMode.forNumber(tag & ~(EXTENDED_ESCROW_FLAG | FALLBACKS_FLAG));
+    LockMode mode =
+        LockMode.forNumber(tag & ~(EXTENDED_ESCROW_FLAG | FALLBACKS_FLAG | FAILS_ABOVE_FLAG));
     return switch (mode) {
       case READ -> READ;
       case WRITE -> WRITE;
@@ -82,16 +87,29 @@ public record Lock(LockMode mode, @Nullable Escrow escrow) {
       case ESCROW ->
           new Lock(
               mode,
-              Escrow.read(input, (tag & EXTENDED_ESCROW_FLAG) != 0, (tag & FALLBACKS_FLAG) != 0));
+              Escrow.read(
+                  input,
+                  (tag & FAILS_ABOVE_FLAG) != 0,
+                  (tag & EXTENDED_ESCROW_FLAG) != 0,
+                  (tag & FALLBACKS_FLAG) != 0));
       default -> new Lock(mode, null);
     };
   }
 
+  /** Returns the lock in a form that each node of a cluster with {@code version} can decode. */
+  public Lock forVersion(ClusterVersion version) {
+    return escrow == null || version.isActive(ClusterVersion.RELEASE_0_5)
+        ? this
+        : new Lock(mode, escrow.withoutFailsAbove());
+  }
+
   void writeTo(PackedWriter output) {
+    boolean hasFailsAbove = escrow != null && escrow.failsAbove() != null;
     boolean isExtended = escrow != null && escrow.isExtended();
     boolean hasFallbacks = escrow != null && escrow.hasFallbacks();
     output.writeInt(
         mode.getNumber()
+            | (hasFailsAbove ? FAILS_ABOVE_FLAG : 0)
             | (isExtended ? EXTENDED_ESCROW_FLAG : 0)
             | (hasFallbacks ? FALLBACKS_FLAG : 0));
     if (escrow != null) {

@@ -1,7 +1,6 @@
 package io.nomadtree.server.shard;
 
 import io.nomadtree.core.NodeId;
-import io.nomadtree.core.Values;
 import io.nomadtree.protocol.Value;
 import io.nomadtree.server.proto.AttemptKey;
 import io.nomadtree.server.proto.LockMode;
@@ -10,7 +9,6 @@ import io.nomadtree.server.tree.Cell;
 import io.nomadtree.server.tree.NodeHistory;
 import io.nomadtree.server.tree.PendingIndexException;
 import io.nomadtree.server.tree.TreeReader;
-import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -249,21 +247,20 @@ final class LockTable {
     }
   }
 
-  /** A sale that can only fall back delays no waiting sale, and so may pass it. */
+  /** An addition that can only fall back delays no waiting one, and so may pass it. */
   private static boolean canOnlyFallBack(LockEntry request, List<Lock> claims, ValueSource values) {
     Escrow escrow = request.lock.escrow();
     if (escrow == null) {
       return false;
     }
-    BigDecimal increase = BigDecimal.ZERO;
+    List<Escrow> claimed = new ArrayList<>(claims.size());
     for (Lock claim : claims) {
       if (claim.escrow() == null) {
         return false;
       }
-      increase = increase.add(claim.escrow().increase());
+      claimed.add(claim.escrow());
     }
-    Value value = values.read(request.key);
-    return value.hasDecimal() && escrow.fallsBackUpTo(Values.toNumber(value).add(increase));
+    return escrow.fallsBackAfter(claimed, values.read(request.key));
   }
 
   /** Returns whether {@code request} commutes with its key's holders and with {@code claims}. */

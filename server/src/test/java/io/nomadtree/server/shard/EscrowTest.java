@@ -30,10 +30,11 @@ class EscrowTest {
 
   private static Escrow toEscrow(Add add, CounterConstraint constraint) {
     Value min = add.getMin().isEmpty() ? null : Values.ofDecimal(new BigDecimal(add.getMin()));
+    Value max = add.getMax().isEmpty() ? null : Values.ofDecimal(new BigDecimal(add.getMax()));
     return Escrow.of(
         Values.ofDecimal(new BigDecimal(add.getDelta())),
         min,
-        null,
+        max,
         add.getOtherwiseCount() > 0,
         constraint);
   }
@@ -136,6 +137,66 @@ class EscrowTest {
     assertThat(sharedCount).isGreaterThan(1000);
   }
 
+  @Test
+  void sharesAnAccountAtItsCreditLimitUnlessAPaymentIsPrepared() {
+    Add order = createAdd(10, "", true).toBuilder().setMax("100").build();
+    Add payment = createAdd(-10, "", false);
+    Value balance = Values.ofDecimal(BigDecimal.valueOf(100));
+
+    assertThat(canShare(100, List.of(order, order))).isTrue();
+    assertThat(canShare(100, List.of(order, payment))).isFalse();
+    assertThat(toEscrow(order).fallsBackAfter(List.of(toEscrow(order)), balance)).isTrue();
+    assertThat(toEscrow(order).fallsBackAfter(List.of(toEscrow(payment)), balance)).isFalse();
+  }
+
+  @Test
+  void failsAboveAValueOnlyIfEachGuardDoes() {
+    Escrow small = toEscrow(createAdd(2, "", true).toBuilder().setMax("100").build());
+    Escrow large = toEscrow(createAdd(5, "", true).toBuilder().setMax("100").build());
+    List<Escrow> holders = List.of(small.add(large), large.add(small));
+
+    assertThat(Escrow.canShare(holders, () -> Values.ofDecimal(BigDecimal.valueOf(99)))).isTrue();
+    assertThat(Escrow.canShare(holders, () -> Values.ofDecimal(BigDecimal.valueOf(98)))).isFalse();
+  }
+
+  @Test
+  void treatsBothBoundsAlike() {
+    Random random = new Random(2);
+    int sharedCount = 0;
+    for (int round = 0; round < 20_000; round++) {
+      int value = random.nextInt(-2, 14);
+      List<Add> adds = Stream.generate(() -> createRandomAdd(random)).limit(3).toList();
+      boolean isShared = canShare(value, adds);
+
+      assertThat(canShare(-value, adds.stream().map(EscrowTest::negateAdd).toList()))
+          .isEqualTo(isShared);
+      if (isShared) {
+        sharedCount++;
+        assertSameOutcomes(value, value, adds);
+      }
+    }
+    assertThat(sharedCount).isGreaterThan(1000);
+  }
+
+  private static Add createRandomAdd(Random random) {
+    return createAdd(random.nextInt(-6, 7), random.nextBoolean() ? "0" : "", random.nextBoolean())
+        .toBuilder()
+        .setMax(random.nextBoolean() ? "11" : "")
+        .build();
+  }
+
+  private static Add negateAdd(Add add) {
+    return add.toBuilder()
+        .setDelta(negateDecimal(add.getDelta()))
+        .setMin(negateDecimal(add.getMax()))
+        .setMax(negateDecimal(add.getMin()))
+        .build();
+  }
+
+  private static String negateDecimal(String decimal) {
+    return decimal.isEmpty() ? "" : new BigDecimal(decimal).negate().toPlainString();
+  }
+
   /** Tries every order of {@code remaining} from {@code value}. */
   private static void assertSameOutcomes(int initialValue, int value, List<Add> remaining) {
     for (Add add : remaining) {
@@ -148,6 +209,8 @@ class EscrowTest {
   }
 
   private static boolean holds(Add add, int value) {
-    return add.getMin().isEmpty() || value + Integer.parseInt(add.getDelta()) >= 0;
+    int result = value + Integer.parseInt(add.getDelta());
+    return (add.getMin().isEmpty() || result >= Integer.parseInt(add.getMin()))
+        && (add.getMax().isEmpty() || result <= Integer.parseInt(add.getMax()));
   }
 }

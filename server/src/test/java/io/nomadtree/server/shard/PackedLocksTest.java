@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Values;
 import io.nomadtree.core.rules.CounterConstraint;
+import io.nomadtree.protocol.Value;
 import io.nomadtree.server.proto.LockMode;
+import io.nomadtree.server.rpc.ClusterVersion;
 import io.nomadtree.server.tree.Cell;
 import java.math.BigDecimal;
 import java.util.ArrayList;
@@ -26,6 +28,25 @@ class PackedLocksTest {
     assertThat(PackedLocks.decode(output.build(), /* declaresAllWrites= */ true))
         .map(entry -> entry.key)
         .isEqualTo(expected);
+  }
+
+  @Test
+  void encodesWhereAnUpperBoundFailsOnlyOnceTheUpgradeIsFinal() {
+    Value limit = Values.ofDecimal(BigDecimal.valueOf(100));
+    Value delta = Values.ofDecimal(BigDecimal.ONE);
+    Lock lock =
+        new Lock(LockMode.ESCROW, Escrow.of(delta, null, limit, true, CounterConstraint.NONE));
+
+    assertThat(encodeAndDecode(lock.forVersion(new ClusterVersion(1, 1)))).isEqualTo(lock);
+    Escrow earlier = encodeAndDecode(lock.forVersion(new ClusterVersion(0, 1))).escrow();
+    assertThat(earlier.failsAbove()).isNull();
+    assertThat(earlier.upperBound()).isEqualByComparingTo("100");
+  }
+
+  private static Lock encodeAndDecode(Lock lock) {
+    PackedWriter output = new PackedWriter(64);
+    PackedLocks.write(output, LockKey.ofField(new Cell(NodeId.ROOT, "balance")), lock);
+    return PackedLocks.decode(output.build(), /* declaresAllWrites= */ true).getFirst().lock;
   }
 
   @Test

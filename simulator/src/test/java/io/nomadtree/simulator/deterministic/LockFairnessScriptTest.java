@@ -83,12 +83,34 @@ class LockFairnessScriptTest extends ScriptedTestBase {
             90,
             (tx, _) -> {
               checkPrice(tx, product);
-              Fallback hold = Fallback.set(tx.insert(account, "", Map.of()), "status", "hold");
-              tx.add(account, "balance", 10, Bounds.atMost(100), hold);
+              placeOrderThatTakesTurns(tx, account);
             });
     orders.runFor(4000);
 
     assertCommits(orders, tx -> tx.set(product, "price", 11));
+  }
+
+  @Test
+  void commitsAsManyOrdersAtAMaxAsAtAMin() {
+    NodeId account = insertOnShard(2, west);
+    commit(office, tx -> tx.set(account, "balance", 0));
+    boolean[] usesMax = {false};
+    OrderStream orders =
+        startOrders(
+            REP_COUNT,
+            (tx, _) ->
+                tx.add(
+                    account,
+                    "balance",
+                    usesMax[0] ? 10 : -10,
+                    usesMax[0] ? Bounds.atMost(0) : Bounds.atLeast(0),
+                    createHold(tx, account)));
+    long countAtMin = orders.runFor(2000);
+
+    usesMax[0] = true;
+    orders.runFor(1000);
+
+    assertThat((long) orders.runFor(2000)).isGreaterThan(countAtMin * 3 / 4);
   }
 
   /** The archive closes its ranges with the same fence as the feed. */
@@ -102,8 +124,7 @@ class LockFairnessScriptTest extends ScriptedTestBase {
             90,
             (tx, _) -> {
               checkPrice(tx, product);
-              Fallback hold = Fallback.set(tx.insert(account, "", Map.of()), "status", "hold");
-              tx.add(account, "balance", 10, Bounds.atMost(100), hold);
+              placeOrderThatTakesTurns(tx, account);
             });
     simulation.getNetwork().setMinLatencyMillis(4 * LATENCY_MILLIS);
     orders.runFor(15_000);
@@ -164,6 +185,16 @@ class LockFairnessScriptTest extends ScriptedTestBase {
 
   private static void checkPrice(TransactionBuilder tx, NodeId product) {
     tx.expectWithin(product, "price", Bounds.atMost(100));
+  }
+
+  /** One guard passes and the other fails, so the order needs the lock of the balance alone. */
+  private static void placeOrderThatTakesTurns(TransactionBuilder tx, NodeId account) {
+    tx.expectWithin(account, "balance", Bounds.atMost(1000));
+    tx.add(account, "balance", 10, Bounds.atMost(100), createHold(tx, account));
+  }
+
+  private static Fallback createHold(TransactionBuilder tx, NodeId account) {
+    return Fallback.set(tx.insert(account, "", Map.of()), "status", "hold");
   }
 
   private OrderStream startOrders(int repCount, ObjIntConsumer<TransactionBuilder> orderWriter) {
