@@ -6,6 +6,7 @@ import io.nomadtree.server.proto.ShardEntry;
 import io.nomadtree.server.proto.ShardWrites;
 import io.nomadtree.server.rpc.Futures;
 import io.nomadtree.server.rpc.KeyRange;
+import io.nomadtree.server.rpc.ShardRouter;
 import io.nomadtree.server.runtime.MemoryAccount;
 import io.nomadtree.server.shard.Leadership;
 import io.nomadtree.server.shard.ReadGate;
@@ -47,6 +48,7 @@ public final class PartitionMaintainer {
   private final Leadership leadership;
   private final ShardState state;
   private final ReadGate gate;
+  private final ShardRouter router;
   private final DirtyPartitions dirtyPartitions;
   private CompletableFuture<?> lastJob = CompletableFuture.completedFuture(null);
   private boolean isCompacting;
@@ -59,7 +61,8 @@ public final class PartitionMaintainer {
   private long sampleMillis;
   private long sampledRecordCount;
 
-  public PartitionMaintainer(Leadership leadership, ReadGate gate) {
+  public PartitionMaintainer(Leadership leadership, ReadGate gate, ShardRouter router) {
+    this.router = router;
     this.leadership = leadership;
     this.gate = gate;
     state = leadership.getState();
@@ -197,6 +200,7 @@ public final class PartitionMaintainer {
                 range::contains,
                 key -> Math.min(clock, admission.getLowestPendingTimestamp(key) - 1),
                 horizon,
+                router.getClusterVersion(),
                 memory);
     T result = job.apply(compactor);
     ShardWrites writes = compactor.finish();

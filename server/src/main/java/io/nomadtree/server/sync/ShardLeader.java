@@ -133,7 +133,7 @@ final class ShardLeader {
     ReadGate gate = new ReadGate(leadership, participant, router);
     leases = new LeaseService(leadership, participant, gate);
     devices = new DeviceRegistry(leadership, gate, coordinator, shared.retention);
-    maintainer = new PartitionMaintainer(leadership, gate);
+    maintainer = new PartitionMaintainer(leadership, gate, router);
     pruner = new Pruner(leadership, maintainer);
     hasUnfinishedOverride =
         StoredOverride.isUnfinished(leadership.getState().getStore(), leadership.getTerm());

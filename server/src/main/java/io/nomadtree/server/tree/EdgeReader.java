@@ -172,9 +172,12 @@ public final class EdgeReader {
     byte[] prefix =
         name == null ? parentPrefix : new KeyBuilder(parentPrefix).addText(name).build();
     NavigableMap<byte[], Edge> edges = new TreeMap<>(Arrays::compareUnsigned);
+    if (name == null) {
+      reader.beginTraversal(parent.placementKey());
+    }
     RangeCursor cursor =
         name == null
-            ? reader.openIndexForTraversal(
+            ? reader.openStructure(
                 parent.placementKey(),
                 Fingerprints.ofEdges(parent),
                 includeAbsent ? 0 : Math.min(from, to))

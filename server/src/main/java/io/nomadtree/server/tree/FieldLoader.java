@@ -7,16 +7,19 @@ import io.nomadtree.server.storage.KeyBuilder;
 import io.nomadtree.server.storage.RangeCursor;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 
 /** Reads the newest versions of fields from a partition's index, to cache them as {@link Rows}. */
 final class FieldLoader {
   private static final int MAX_FIELD_COUNT = 256;
 
   private final RangeCursor index;
-
+  private final Function<Cell, RangeCursor> versionOpener;
   private final List<Rows.Versions> fields = new ArrayList<>(0);
 
-  FieldLoader(RangeCursor index) {
+  /** {@code versionOpener} serves the fields for which {@code index} has a catalog entry. */
+  FieldLoader(RangeCursor index, Function<Cell, RangeCursor> versionOpener) {
+    this.versionOpener = versionOpener;
     this.index = index;
   }
 
@@ -29,7 +32,9 @@ final class FieldLoader {
   private static Rows.Versions readVersions(RangeCursor index, Cell cell, byte[] prefix) {
     List<ByteString> versions = new ArrayList<>(1);
     for (int earlierBytes = 0;
-        index.isWithin(prefix) && earlierBytes < Rows.MAX_EARLIER_VERSION_BYTES / 2;
+        index.isWithin(prefix)
+            && !FieldCatalog.isEntryKey(index.getKey())
+            && earlierBytes < Rows.MAX_EARLIER_VERSION_BYTES / 2;
         index.next()) {
       byte[] version = index.getValue();
       earlierBytes += versions.isEmpty() ? 0 : version.length;
@@ -42,13 +47,10 @@ final class FieldLoader {
     return fields;
   }
 
-  /**
-   * Reads the fields of the block that {@link Block#read} has just read, and returns whether it has
-   * read all.
-   */
+  /** Reads the fields of a block, and returns whether it has read all. */
   boolean loadBlock(NodeId firstId) {
     byte[] cells = TreeKeys.createBlockPrefix(firstId).addByte(TreeKeys.BLOCK_CELLS).build();
-    while (index.isWithin(cells)) {
+    for (index.seek(cells); index.isWithin(cells); ) {
       if (fields.size() == MAX_FIELD_COUNT) {
         return false;
       }
@@ -57,7 +59,13 @@ final class FieldLoader {
       byte[] target = new KeyBuilder(cells).addByte(key[cells.length] + 1).build();
       if (TreeKeys.isFieldKey(key)) {
         byte[] prefix = TreeKeys.removeVersion(key);
-        fields.add(readVersions(index, TreeKeys.getCell(key), prefix));
+        Rows.Versions field = readVersions(index, TreeKeys.getCell(key), prefix);
+        boolean needsEarlierSegments =
+            index.isWithin(prefix) && FieldCatalog.isEntryKey(index.getKey());
+        fields.add(
+            needsEarlierSegments
+                ? loadField(versionOpener.apply(field.cell()), field.cell())
+                : field);
         target = TreeKeys.getEndOfVersions(prefix);
       }
       index.advanceTo(target);

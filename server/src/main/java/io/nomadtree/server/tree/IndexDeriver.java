@@ -28,10 +28,10 @@ final class IndexDeriver {
   /**
    * Returns {@code tail} with the entries of {@code records}, which it may already have.
    *
-   * @param segments opens the earlier parts of the index that can have a fingerprint, newest first
+   * @param segments opens the versions of a field in the earlier parts of the index
    */
   static SortedEntries extendTail(
-      SortedEntries tail, List<EncodedWrite> records, IntFunction<Iterable<RangeCursor>> segments) {
+      SortedEntries tail, List<EncodedWrite> records, Function<Cell, RangeCursor> segments) {
     return tail.addAll(
         deriveEntries(
             records,
@@ -40,41 +40,24 @@ final class IndexDeriver {
               if (!write.needsPreviousValue()) {
                 return tail.openCursor();
               }
-              return IndexCursor.merge(
-                  List.of(tail.openCursor(), openLastVersions(write, segments)));
+              return IndexCursor.merge(List.of(tail.openCursor(), segments.apply(write.getCell())));
             }));
   }
 
   /** As {@link #extendTail}, for a new segment. Blocks and large values point to their records. */
   static SortedEntries deriveSegment(
-      List<EncodedWrite> records, IntFunction<Iterable<RangeCursor>> segments) {
+      List<EncodedWrite> records, Function<Cell, RangeCursor> segments) {
     return SortedEntries.EMPTY.addAll(
         deriveEntries(
                 records,
                 EncodedBlockWrite::encodePointer,
                 write ->
                     write.needsPreviousValue()
-                        ? openLastVersions(write, segments)
+                        ? segments.apply(write.getCell())
                         : SortedEntries.EMPTY.openCursor())
             .stream()
             .map(VersionPointers::shortenEntry)
             .toList());
-  }
-
-  /**
-   * Opens the newest segment that has the field of {@code write}. A busy field is in all of them.
-   */
-  private static RangeCursor openLastVersions(
-      EncodedFieldWrite write, IntFunction<Iterable<RangeCursor>> segments) {
-    byte[] prefix = TreeKeys.createVersionsPrefix(write.getCell());
-    for (RangeCursor segment :
-        segments.apply(Fingerprints.ofModifiedBlock(write.getCell().node()))) {
-      segment.seek(prefix);
-      if (segment.isWithin(prefix)) {
-        return segment;
-      }
-    }
-    return SortedEntries.EMPTY.openCursor();
   }
 
   /**

@@ -14,7 +14,7 @@ import java.util.stream.IntStream;
 /**
  * One fold, or one step of pruning, of a sweep or of a verification, of a partition. It changes a
  * head, and adds the keys that go with it to an update. It writes at most one segment, which
- * replaces adjacent ones. For one use.
+ * replaces adjacent ones, and a field catalog. For one use.
  */
 final class IndexUpdater {
   /** Larger segments are merged once this many have similar sizes. */
@@ -31,6 +31,7 @@ final class IndexUpdater {
   private final LongConsumer reserver;
   private long heapBytes;
   private final List<StoredSegment> segments;
+  private final StoredSegment storedCatalog;
 
   /** The entries that {@link #segments} lack. */
   private SortedEntries foldedEntries = SortedEntries.EMPTY;
@@ -55,6 +56,7 @@ final class IndexUpdater {
     limits = cache.caches.limits;
     placementKey = update.getPlacementKey();
     segments = List.copyOf(head.getSegmentsList());
+    storedCatalog = head.getFieldCatalog();
   }
 
   /** Moves the first records of the tail, up to {@code finalThrough}, into a segment. */
@@ -83,7 +85,7 @@ final class IndexUpdater {
             ? Math.min(horizon, segments.get(endIndex++).getThrough())
             : isIndexed ? Math.min(horizon, head.getIndexedThrough()) : horizon;
     try (var cursor = new RecordCursor(cache.store, placementKey, from)) {
-      RecordPruner pruner = new RecordPruner(cache.store, update, limits, this::openIndex, from);
+      RecordPruner pruner = new RecordPruner(cache.store, update, limits, this::openVersions, from);
       List<EncodedWrite> records = takeCommits(cursor, end, pruner::addRecord);
       long through = cursor.peekTimestamp() > end ? end : records.getLast().getTimestamp();
       if (!isIndexed) {
@@ -93,6 +95,7 @@ final class IndexUpdater {
       head.setPrunedThrough(through).setNeedsSweep(head.getNeedsSweep() || pruner.hasEnding());
       update.setChangesIndex(true);
       if (through == end && through >= head.getLastPrunableWrite()) {
+        FieldCatalog.deleteCatalog(head, update);
         mergeSegments(selectStart(endIndex, limits.getMaxSegmentBytes()), endIndex);
       } else if (!isIndexed) {
         mergeSegments(selectMergeStart(), endIndex);
@@ -174,9 +177,25 @@ final class IndexUpdater {
     }
   }
 
+  /**
+   * Extends the {@link FieldCatalog} if that is due. One of the other steps can follow, so that a
+   * partition whose folds are always due gets its catalog too.
+   */
+  void extendFieldCatalog() {
+    if (FieldCatalog.isExtensionDue(head, limits)) {
+      // The IDs of the other segments are positive.
+      StoredSegment extended =
+          FieldCatalog.writeExtension(cache, head, update, ~stepNumber, this::reserveMemory);
+      FieldCatalog.deleteCatalog(head, update);
+      head.setFieldCatalog(extended);
+      update.setChangesIndex(true);
+    }
+  }
+
   /** Drops the head and the segments, so that later steps derive them from all records again. */
   void clearIndex() {
     segments.forEach(segment -> SegmentWriter.deleteSegment(update, segment));
+    FieldCatalog.deleteCatalog(head, update);
     head.clear();
     update.setChangesIndex(true).setDropsRows(true);
   }
@@ -206,13 +225,8 @@ final class IndexUpdater {
     return false;
   }
 
-  /** Returns the index of the first segment whose range ends after {@code timestamp}. */
   private int findSegmentAfter(long timestamp) {
-    int index = 0;
-    while (index < segments.size() && segments.get(index).getThrough() <= timestamp) {
-      index++;
-    }
-    return index;
+    return SegmentReader.findSegmentAfter(segments, timestamp);
   }
 
   private long getSegmentBytes(int index) {
@@ -225,12 +239,17 @@ final class IndexUpdater {
     return IndexCursor.merge(parts);
   }
 
+  private RangeCursor openVersions(Cell cell) {
+    return IndexCursor.merge(List.of(foldedEntries.openCursor(), openStoredVersions(cell)));
+  }
+
+  private RangeCursor openStoredVersions(Cell cell) {
+    return VersionCursor.open(cache.segments, segments, storedCatalog, cell);
+  }
+
   /** {@code rest} is behind {@code records}, which are all of the tail up to {@code through}. */
   private void foldRecords(List<EncodedWrite> records, long through, RecordCursor rest) {
-    foldedEntries =
-        IndexDeriver.deriveSegment(
-            records,
-            fingerprint -> cache.segments.iterateCursors(placementKey, segments, fingerprint));
+    foldedEntries = IndexDeriver.deriveSegment(records, this::openStoredVersions);
     if (LoadedHead.isVerified(head)) {
       head.setVerifiedThrough(Math.max(head.getVerifiedThrough(), through));
     }

@@ -3,6 +3,7 @@ package io.nomadtree.server.tree;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.codec.WireWriter;
 import io.nomadtree.protocol.Changes;
+import io.nomadtree.server.storage.KeyBuilder;
 import io.nomadtree.server.storage.RangeCursor;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -29,20 +30,20 @@ public final class InsertedSubtree {
     this.top = top;
     int topOffset = TreeKeys.getBlockOffset(top);
     int members = block.findInsertedDescendants(topOffset, 0);
+    PartitionIndex index = reader.getPartition(top.placementKey());
+    int edges = Fingerprints.ofEdges(top);
     withWrittenFields =
-        findCells(
-            reader,
-            Fingerprints.ofModifiedBlock(top),
-            timestamp,
-            members,
-            node -> TreeKeys.createFieldPrefix(node).build());
+        index.mayContainFields(top)
+            ? findCells(reader, reader.openFields(top), members, TreeKeys::createFieldPrefix)
+            : 0;
     withIndexedEdges =
-        findCells(
-            reader,
-            Fingerprints.ofEdges(top),
-            timestamp,
-            members,
-            node -> TreeKeys.createEdgePrefix(node).build());
+        index.mayContainStructure(edges)
+            ? findCells(
+                reader,
+                reader.openStructure(top.placementKey(), edges, timestamp),
+                members,
+                TreeKeys::createEdgePrefix)
+            : 0;
     remaining =
         withIndexedEdges == 0
             ? members
@@ -67,17 +68,13 @@ public final class InsertedSubtree {
   /** Returns those of {@code offsets} whose node has an index entry with its prefix. */
   private int findCells(
       PartitionReader reader,
-      int fingerprint,
-      long timestamp,
+      RangeCursor cursor,
       int offsets,
-      Function<NodeId, byte[]> getPrefix) {
-    if (!reader.getPartition(top.placementKey()).mayContain(fingerprint)) {
-      return 0;
-    }
-    RangeCursor cursor = reader.openIndexForTraversal(top.placementKey(), fingerprint, timestamp);
+      Function<NodeId, KeyBuilder> getPrefix) {
+    reader.beginTraversal(top.placementKey());
     int found = 0;
     for (int rest = offsets; rest != 0; rest &= rest - 1) {
-      byte[] prefix = getPrefix.apply(createId(Integer.numberOfTrailingZeros(rest)));
+      byte[] prefix = getPrefix.apply(createId(Integer.numberOfTrailingZeros(rest))).build();
       if (rest == offsets) {
         cursor.seek(prefix);
       } else {

@@ -6,6 +6,7 @@ import io.nomadtree.server.proto.ShardWrites;
 import io.nomadtree.server.storage.KeySpace;
 import io.nomadtree.server.storage.KeyValueStore;
 import io.nomadtree.server.storage.RangeCursor;
+import io.nomadtree.server.storage.SortedEntries;
 import io.nomadtree.server.storage.WriteBatch;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -130,7 +131,7 @@ final class LegacyApplier {
       IndexDeriver.extendTail(
               packs.entries(),
               cursor.takeCommits(NodeHistory.LATEST, _ -> false),
-              _ -> new ArrayList<>())
+              _ -> SortedEntries.EMPTY.openCursor())
           .getEntries()
           .forEach(entry -> batch.put(entry.key(), entry.value()));
     }

@@ -20,6 +20,13 @@ final class LoadedHead {
       new WeakReference<>(null);
 
   final List<StoredSegment> segments;
+
+  /** The default instance if the partition has no {@link FieldCatalog}. */
+  final StoredSegment fieldCatalog;
+
+  /** See {@link FieldCatalog#listFieldSegments}. */
+  final List<StoredSegment> fieldSegments;
+
   final long indexedThrough;
   final long prunedThrough;
   final long sweepHorizon;
@@ -51,6 +58,8 @@ final class LoadedHead {
 
   LoadedHead(PartitionHead stored) {
     segments = stored.getSegmentsList();
+    fieldCatalog = stored.getFieldCatalog();
+    fieldSegments = FieldCatalog.listFieldSegments(stored);
     indexedThrough = stored.getIndexedThrough();
     prunedThrough = stored.getPrunedThrough();
     needsSweep = stored.getNeedsSweep();
@@ -69,7 +78,7 @@ final class LoadedHead {
             stored.hasSummary() ? summary.getRecentBound() : indexedThrough);
     tailBytes = summary.getTailBytes();
     tailRecordCount = summary.getTailRecordCount();
-    int heapBytes = 0;
+    int heapBytes = fieldCatalog.getSerializedSize();
     long byteCount = 0;
     for (StoredSegment segment : segments) {
       heapBytes += HEAP_BYTES_PER_SEGMENT + segment.getSerializedSize();
@@ -92,6 +101,10 @@ final class LoadedHead {
   /** Returns a timestamp up to which it has all records. It lists the later ones. */
   long getThrough() {
     return through;
+  }
+
+  boolean hasFieldCatalog() {
+    return fieldCatalog.getThrough() > 0;
   }
 
   /** Returns the size of the entries in the segments. */
@@ -141,7 +154,8 @@ final class LoadedHead {
 
   /** Returns the stored form without a summary. */
   private PartitionHead.Builder serializeIndex() {
-    return PartitionHead.newBuilder()
+    PartitionHead.Builder stored = PartitionHead.newBuilder();
+    return (hasFieldCatalog() ? stored.setFieldCatalog(fieldCatalog) : stored)
         .addAllSegments(segments)
         .setIndexedThrough(indexedThrough)
         .setPrunedThrough(prunedThrough)

@@ -128,11 +128,10 @@ public final class NodeReader {
       String afterField,
       int maxBytes,
       ToIntBiFunction<String, RangeCursor> visitor) {
-    int fingerprint = Fingerprints.ofModifiedBlock(node);
-    if (!partitions.getPartition(node.placementKey()).mayContain(fingerprint)) {
+    if (!partitions.getPartition(node.placementKey()).mayContainFields(node)) {
       return "";
     }
-    RangeCursor cursor = partitions.openIndex(node.placementKey(), fingerprint);
+    RangeCursor cursor = partitions.openFields(node);
     byte[] prefix = TreeKeys.createFieldPrefix(node).build();
     cursor.seek(
         afterField.isEmpty()
@@ -141,8 +140,9 @@ public final class NodeReader {
     String name = "";
     for (long byteCount = 0; cursor.isWithin(prefix); ) {
       byte[] fieldPrefix = TreeKeys.removeVersion(cursor.getKey());
-      cursor.advanceTo(TreeKeys.getVersionBound(fieldPrefix, timestamp));
-      if (cursor.isWithin(fieldPrefix) && TreeKeys.isAtOrAfter(cursor.getKey(), header.creator())) {
+      RangeCursor version = seekVersion(cursor, fieldPrefix, timestamp);
+      if (version.isWithin(fieldPrefix)
+          && TreeKeys.isAtOrAfter(version.getKey(), header.creator())) {
         if (byteCount >= maxBytes) {
           return name;
         }
@@ -152,10 +152,22 @@ public final class NodeReader {
                 prefix.length,
                 fieldPrefix.length - prefix.length - 1,
                 StandardCharsets.UTF_8);
-        byteCount += visitor.applyAsInt(name, cursor);
+        byteCount += visitor.applyAsInt(name, version);
       }
       cursor.advanceTo(TreeKeys.getEndOfVersions(fieldPrefix));
     }
     return "";
+  }
+
+  /** Returns a cursor that is on the version at {@code timestamp}, or past the field. */
+  private RangeCursor seekVersion(RangeCursor fields, byte[] fieldPrefix, long timestamp) {
+    byte[] bound = TreeKeys.getVersionBound(fieldPrefix, timestamp);
+    fields.advanceTo(bound);
+    if (!fields.isWithin(fieldPrefix) || !FieldCatalog.isEntryKey(fields.getKey())) {
+      return fields;
+    }
+    RangeCursor versions = partitions.openVersions(TreeKeys.getCell(fields.getKey()));
+    versions.seek(bound);
+    return versions;
   }
 }

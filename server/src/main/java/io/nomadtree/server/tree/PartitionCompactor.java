@@ -6,6 +6,7 @@ import io.nomadtree.server.proto.PartitionHeadOrBuilder;
 import io.nomadtree.server.proto.PartitionUpdate;
 import io.nomadtree.server.proto.RewritePosition;
 import io.nomadtree.server.proto.ShardWrites;
+import io.nomadtree.server.rpc.ClusterVersion;
 import io.nomadtree.server.runtime.MemoryAccount;
 import io.nomadtree.server.storage.KeySpace;
 import io.nomadtree.server.storage.RangeCursor;
@@ -38,6 +39,7 @@ public final class PartitionCompactor {
   private final LongPredicate isOwned;
   private final LongUnaryOperator finalTimestamps;
   private final long horizon;
+  private final boolean writesFieldCatalogs;
   private final long baseBatchNumber;
   private final ShardWrites.Builder writes = ShardWrites.newBuilder();
   private final Set<Long> visitedKeys = new HashSet<>();
@@ -53,7 +55,9 @@ public final class PartitionCompactor {
       LongPredicate isOwned,
       LongUnaryOperator finalTimestamps,
       long horizon,
+      ClusterVersion version,
       MemoryAccount memory) {
+    writesFieldCatalogs = version.isActive(ClusterVersion.RELEASE_0_5);
     this.memory = memory;
     this.cache = cache;
     this.isOwned = isOwned;
@@ -97,7 +101,10 @@ public final class PartitionCompactor {
           return OptionalLong.of(placementKey);
         }
         PartitionHead head = cursor.parseValue(PartitionHead.parser());
-        if (isPruningDue(head) || isSweepDue(head) || !LoadedHead.isVerified(head)) {
+        if (isPruningDue(head)
+            || isSweepDue(head)
+            || !LoadedHead.isVerified(head)
+            || isCatalogDue(head)) {
           compactPartition(placementKey, null, true);
         }
       }
@@ -173,6 +180,10 @@ public final class PartitionCompactor {
     return first <= last && horizon - first >= (last - first) / EXPIRED_PART_DIVISOR;
   }
 
+  private boolean isCatalogDue(PartitionHeadOrBuilder head) {
+    return writesFieldCatalogs && FieldCatalog.isExtensionDue(head, limits);
+  }
+
   /** A sweep reads the whole partition, so a busy one gets two in the time that is retained. */
   private static boolean isSweepDue(PartitionHeadOrBuilder head) {
     long through = head.getPrunedThrough();
@@ -193,6 +204,9 @@ public final class PartitionCompactor {
     // No earlier update of the partition was computed after this batch.
     IndexUpdater updater =
         new IndexUpdater(cache, head, update, baseBatchNumber, this::reserveMemory);
+    if (writesFieldCatalogs) {
+      updater.extendFieldCatalog();
+    }
     // A partition that is still written waits for a pass, whose rate is limited.
     boolean mayPrune = isPruning || head.getLastPrunableWrite() <= horizon;
     if (cache.lateRecords.contains(placementKey)) {
@@ -212,6 +226,7 @@ public final class PartitionCompactor {
     if (update.getChangesIndex()
         && (!head.hasSummary()
             || isFoldDue(head, 1)
+            || isCatalogDue(head)
             || !LoadedHead.isVerified(head)
             || (mayPrune && (isPruningDue(head) || isSweepDue(head))))) {
       unfinishedTasks.add(new DirtyPartitions.Task(placementKey, null, mayPrune));

@@ -1,10 +1,14 @@
 package io.nomadtree.server.tree;
 
+import io.nomadtree.core.NodeId;
+import io.nomadtree.server.proto.StoredSegment;
 import io.nomadtree.server.storage.RangeCursor;
 import io.nomadtree.server.storage.SortedEntries;
 import java.lang.ref.WeakReference;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -21,11 +25,17 @@ final class PartitionIndex {
 
   private record Listing(@Nullable List<ChangeLog.Position> positions, long totalCount) {}
 
+  private static final int MAX_REMEMBERED_FINGERPRINT_COUNT = 4096;
+
   final Partition partition;
   final LoadedHead head;
   private final PartitionCache cache;
   private final Set<TailMemory> reservations;
   private final long placementKey;
+
+  /** The last results of {@link #listStructureSegments}. The nodes of a block share them. */
+  private @Nullable Map<Integer, List<StoredSegment>> structureSegmentsByFingerprint;
+
   private @Nullable Tail tail;
   private long tailBatchNumber;
 
@@ -47,15 +57,29 @@ final class PartitionIndex {
 
   /** Returns false only if no entry has {@code fingerprint}. */
   boolean mayContain(int fingerprint) {
+    return mayContain(head.segments, fingerprint);
+  }
+
+  /** Returns false only if no field in the block of {@code node} was written after its insert. */
+  boolean mayContainFields(NodeId node) {
+    return mayContain(head.fieldSegments, Fingerprints.ofModifiedBlock(node));
+  }
+
+  private boolean mayContain(List<StoredSegment> segments, int fingerprint) {
     if (head.fingerprints.contains(fingerprint)) {
       return true;
     }
-    for (int i = 0; i < head.segments.size(); i++) {
-      if (cache.segments.mayContain(placementKey, head.segments.get(i), fingerprint)) {
+    for (int i = 0; i < segments.size(); i++) {
+      if (cache.segments.mayContain(placementKey, segments.get(i), fingerprint)) {
         return true;
       }
     }
     return false;
+  }
+
+  /** Returns false only if no block, header or edge has {@code fingerprint}. */
+  boolean mayContainStructure(int fingerprint) {
+    return head.fingerprints.contains(fingerprint) || !listStructureSegments(fingerprint).isEmpty();
   }
 
   boolean hasDerivedTail() {
@@ -71,8 +95,33 @@ final class PartitionIndex {
    * former edges that were removed up to {@code oldestTimestamp}.
    */
   List<RangeCursor> openCursors(int fingerprint, long oldestTimestamp) {
-    List<RangeCursor> cursors =
-        cache.segments.openCursors(placementKey, head.segments, fingerprint);
+    return openCursors(head.segments, fingerprint, oldestTimestamp);
+  }
+
+  /** As {@link #openCursors}, for the blocks, headers and edges. */
+  List<RangeCursor> openStructureCursors(int fingerprint, long oldestTimestamp) {
+    return openCursors(listStructureSegments(fingerprint), fingerprint, oldestTimestamp);
+  }
+
+  /** Returns the parts of {@link PartitionReader#openFields}. */
+  List<RangeCursor> openFieldCursors(NodeId node) {
+    return openCursors(head.fieldSegments, Fingerprints.ofModifiedBlock(node), NodeHistory.LATEST);
+  }
+
+  /** Returns the parts of {@link PartitionReader#openVersions}. */
+  List<RangeCursor> openVersionCursors(Cell cell) {
+    return head.fingerprints.contains(Fingerprints.ofModifiedBlock(cell.node()))
+        ? List.of(getTail().entries.openCursor(), openStoredVersions(cell))
+        : List.of(openStoredVersions(cell));
+  }
+
+  private RangeCursor openStoredVersions(Cell cell) {
+    return VersionCursor.open(cache.segments, head.segments, head.fieldCatalog, cell);
+  }
+
+  private List<RangeCursor> openCursors(
+      List<StoredSegment> segments, int fingerprint, long oldestTimestamp) {
+    List<RangeCursor> cursors = cache.segments.openCursors(placementKey, segments, fingerprint);
     if (oldestTimestamp < head.sweepHorizon) {
       cursors.addAll(
           cache.segments.openCursors(
@@ -82,6 +131,24 @@ final class PartitionIndex {
       cursors.addFirst(getTail().entries.openCursor());
     }
     return cursors;
+  }
+
+  private List<StoredSegment> listStructureSegments(int fingerprint) {
+    if (head.segments.isEmpty()) {
+      return head.segments;
+    }
+    if (structureSegmentsByFingerprint == null
+        || structureSegmentsByFingerprint.size() == MAX_REMEMBERED_FINGERPRINT_COUNT) {
+      structureSegmentsByFingerprint = new HashMap<>();
+    }
+    return structureSegmentsByFingerprint.computeIfAbsent(
+        fingerprint,
+        _ ->
+            head.segments.stream()
+                .filter(
+                    segment ->
+                        cache.segments.mayContainStructure(placementKey, segment, fingerprint))
+                .toList());
   }
 
   /** Returns null if one of the records has been pruned. */
@@ -143,9 +210,7 @@ final class PartitionIndex {
     SortedEntries entries = known == null || records == null ? SortedEntries.EMPTY : known.entries;
     return new Tail(
         IndexDeriver.extendTail(
-            entries,
-            records != null ? records : readTail(reserver),
-            fingerprint -> cache.segments.iterateCursors(placementKey, head.segments, fingerprint)),
+            entries, records != null ? records : readTail(reserver), this::openStoredVersions),
         listing.totalCount);
   }
 

@@ -103,6 +103,28 @@ final class PartitionReader implements AutoCloseable {
     return openParts(placementKey, current -> current.openCursors(fingerprint, oldestTimestamp));
   }
 
+  /**
+   * As {@link #openIndex}, for the blocks, the headers, and the edges but those that were removed
+   * up to {@code oldestTimestamp}.
+   */
+  RangeCursor openStructure(long placementKey, int fingerprint, long oldestTimestamp) {
+    return openParts(
+        placementKey, current -> current.openStructureCursors(fingerprint, oldestTimestamp));
+  }
+
+  /**
+   * Returns a cursor that has each written field in the block of {@code node}: its newest versions,
+   * and then an entry of the {@link FieldCatalog} if only {@link #openVersions} has all.
+   */
+  RangeCursor openFields(NodeId node) {
+    return openParts(node.placementKey(), current -> current.openFieldCursors(node));
+  }
+
+  /** Returns a cursor on all versions of a field, for targets that begin with its prefix. */
+  RangeCursor openVersions(Cell cell) {
+    return openParts(cell.node().placementKey(), current -> current.openVersionCursors(cell));
+  }
+
   private RangeCursor openSegments(long placementKey, int fingerprint) {
     return openParts(
         placementKey,
@@ -174,8 +196,9 @@ final class PartitionReader implements AutoCloseable {
   /**
    * As {@link #openIndex}, for the insert, the headers and the fields of one block. Those of a
    * recent block derive from its own record and the later ones, which spares reading the tail.
+   * Returns null for any other block.
    */
-  RangeCursor openIndexOfBlock(NodeId node) {
+  private @Nullable RangeCursor openRecentBlock(NodeId node) {
     NodeId firstId = TreeKeys.getFirstIdOfBlock(node);
     PartitionIndex current = getPartition(node.placementKey());
     EncodedWrite insert = current.hasDerivedTail() ? null : findRecentInsert(current, firstId);
@@ -188,11 +211,12 @@ final class PartitionReader implements AutoCloseable {
         records = positions == null ? null : current.loadRecords(positions);
       }
       if (records != null) {
-        return IndexDeriver.extendTail(SortedEntries.EMPTY, records, _ -> new ArrayList<>())
+        return IndexDeriver.extendTail(
+                SortedEntries.EMPTY, records, _ -> SortedEntries.EMPTY.openCursor())
             .openCursor();
       }
     }
-    return openIndex(node.placementKey(), Fingerprints.ofBlock(firstId));
+    return null;
   }
 
   private @Nullable EncodedWrite findRecentInsert(PartitionIndex current, NodeId firstId) {
@@ -218,11 +242,16 @@ final class PartitionReader implements AutoCloseable {
 
   /** Returns whether a transaction has already inserted the block of {@code node}. */
   boolean hasBlock(NodeId node) {
-    if (!getPartition(node.placementKey()).mayContain(Fingerprints.ofBlock(node))) {
+    int fingerprint = Fingerprints.ofBlock(node);
+    if (!getPartition(node.placementKey()).mayContain(fingerprint)) {
       return false;
     }
     byte[] key = TreeKeys.createBlockKey(node);
-    RangeCursor cursor = openIndexOfBlock(node);
+    RangeCursor recent = openRecentBlock(node);
+    RangeCursor cursor =
+        recent != null
+            ? recent
+            : openStructure(node.placementKey(), fingerprint, NodeHistory.LATEST);
     cursor.seek(key);
     return cursor.isWithin(key);
   }
@@ -270,14 +299,20 @@ final class PartitionReader implements AutoCloseable {
     long placementKey = firstId.placementKey();
     long readBatchNumber = current.partition.getLastBatchNumber();
     boolean isTraversed = traversedPartition != null && traversedPartition == placementKey;
-    RangeCursor cursor =
-        isTraversed
-            ? openIndex(placementKey, Fingerprints.ofBlock(firstId))
-            : openIndexOfBlock(firstId);
-    Block block = Block.read(cursor, firstId, position -> loadInsert(firstId, position));
+    RangeCursor whole = isTraversed ? null : openRecentBlock(firstId);
+    if (whole == null && !current.head.hasFieldCatalog()) {
+      // Among few segments, one seek finds the block and its fields.
+      whole = openIndex(placementKey, Fingerprints.ofBlock(firstId));
+    }
+    RangeCursor structure =
+        whole != null
+            ? whole
+            : openStructure(placementKey, Fingerprints.ofBlock(firstId), NodeHistory.LATEST);
+    Block block = Block.read(structure, firstId, position -> loadInsert(firstId, position));
     boolean isLarge = current.head.getIndexBytes() > 2L * cache.caches.limits.tailBytes();
     if (!block.isEmpty() && (!isTraversed || isLarge)) {
-      FieldLoader fields = new FieldLoader(cursor);
+      FieldLoader fields =
+          new FieldLoader(whole != null ? whole : openFields(firstId), this::openVersions);
       boolean hasAllFields = fields.loadBlock(firstId);
       current.partition.addRows(
           readBatchNumber, rows -> rows.addBlock(block, fields.getFields(), hasAllFields));
@@ -307,7 +342,7 @@ final class PartitionReader implements AutoCloseable {
       versions.forEach(action);
       return;
     }
-    if (!current.mayContain(Fingerprints.ofModifiedBlock(cell.node()))) {
+    if (!current.mayContainFields(cell.node())) {
       return;
     }
     boolean lacksNewest = partition.findVersions(cell, NodeHistory.LATEST, 1, 0) == null;
@@ -316,7 +351,8 @@ final class PartitionReader implements AutoCloseable {
       getBlock(cell.node());
     }
     long readBatchNumber = partition.getLastBatchNumber();
-    RangeCursor cursor = openIndexOfBlock(cell.node());
+    RangeCursor recent = openRecentBlock(cell.node());
+    RangeCursor cursor = recent != null ? recent : openVersions(cell);
     if (lacksNewest) {
       Rows.Versions newest = FieldLoader.loadField(cursor, cell);
       partition.addRows(readBatchNumber, rows -> rows.addVersions(newest));

@@ -18,7 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.IntFunction;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,7 +33,7 @@ final class RecordPruner {
   private final KeyValueStore store;
   private final PartitionUpdate.Builder update;
   private final TreeLimits limits;
-  private final IntFunction<RangeCursor> indexOpener;
+  private final Function<Cell, RangeCursor> indexOpener;
   private final long from;
   private final List<EncodedWrite> records = new ArrayList<>();
 
@@ -48,14 +48,14 @@ final class RecordPruner {
   /**
    * Prunes a range that begins after the commit at {@code from}.
    *
-   * @param indexOpener opens the index entries with a fingerprint. By the call of {@link #prune},
-   *     it has those of the range too
+   * @param indexOpener opens the versions of a field. By the call of {@link #prune}, it has those
+   *     of the range too
    */
   RecordPruner(
       KeyValueStore store,
       PartitionUpdate.Builder update,
       TreeLimits limits,
-      IntFunction<RangeCursor> indexOpener,
+      Function<Cell, RangeCursor> indexOpener,
       long from) {
     this.indexOpener = indexOpener;
     this.from = from;
@@ -108,7 +108,7 @@ final class RecordPruner {
   }
 
   private @Nullable EncodedVersion findVersion(Cell cell, long timestamp) {
-    RangeCursor index = indexOpener.apply(Fingerprints.ofModifiedBlock(cell.node()));
+    RangeCursor index = indexOpener.apply(cell);
     byte[] prefix = TreeKeys.createVersionsPrefix(cell);
     index.seek(TreeKeys.getVersionBound(prefix, timestamp));
     return index.isWithin(prefix)

@@ -49,6 +49,17 @@ final class SegmentReader {
     return directory == null || SegmentFilter.mayContain(directory.getFilter(), fingerprint);
   }
 
+  /** As {@link #mayContain}, for the blocks, headers and edges. */
+  boolean mayContainStructure(long placementKey, StoredSegment segment, int fingerprint) {
+    SegmentDirectory directory = findDirectory(placementKey, segment);
+    return directory == null
+        || SegmentFilter.mayContain(
+            directory.getStructureFilter().isEmpty()
+                ? directory.getFilter()
+                : directory.getStructureFilter(),
+            fingerprint);
+  }
+
   /**
    * Returns cursors on those of {@code segments} that can have {@code fingerprint}, newest first.
    */
@@ -63,15 +74,19 @@ final class SegmentReader {
   }
 
   /**
-   * As {@link #openCursors}, but it consults a segment's filter only when the next one is needed.
+   * Returns the index of the first of {@code segments} whose range ends after {@code timestamp}.
    */
-  Iterable<RangeCursor> iterateCursors(
-      long placementKey, List<StoredSegment> segments, int fingerprint) {
-    return () ->
-        segments.reversed().stream()
-            .filter(segment -> mayContain(placementKey, segment, fingerprint))
-            .map(segment -> openCursor(placementKey, segment, false))
-            .iterator();
+  static int findSegmentAfter(List<StoredSegment> segments, long timestamp) {
+    int low = 0;
+    for (int high = segments.size(); low < high; ) {
+      int middle = (low + high) >>> 1;
+      if (segments.get(middle).getThrough() <= timestamp) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
   }
 
   static List<StoredSegment> listFormerEdges(List<StoredSegment> segments) {

@@ -14,10 +14,12 @@ final class SegmentWriter {
   private final long id;
   private final TreeLimits limits;
   private final Fingerprints fingerprints = new Fingerprints(ByteString.EMPTY);
+  private final Fingerprints structureFingerprints = new Fingerprints(ByteString.EMPTY);
   private final SegmentDirectory.Builder directory = SegmentDirectory.newBuilder();
   private final WireWriter page = new WireWriter(1 << 10);
   private int pageCount;
   private long byteCount;
+  private long structureBytes;
 
   SegmentWriter(PartitionUpdate.Builder update, long id, TreeLimits limits) {
     this.update = update;
@@ -34,6 +36,10 @@ final class SegmentWriter {
     SegmentPage.appendEntry(page, key, value);
     fingerprints.addIndexKey(key);
     byteCount += key.length + value.length;
+    if (!TreeKeys.isFieldKey(key) && !TreeKeys.isReferenceKey(key)) {
+      structureFingerprints.addIndexKey(key);
+      structureBytes += key.length + value.length;
+    }
   }
 
   boolean isEmpty() {
@@ -46,7 +52,9 @@ final class SegmentWriter {
     }
     StoredSegment.Builder segment =
         StoredSegment.newBuilder().setId(id).setByteCount(byteCount).setPageCount(pageCount);
-
+    if (pageCount > 1 && structureBytes < byteCount / 2) {
+      directory.setStructureFilter(SegmentFilter.create(structureFingerprints));
+    }
     SegmentDirectory built = directory.setFilter(SegmentFilter.create(fingerprints)).build();
     if (built.getSerializedSize() <= limits.getInlineDirectoryBytes()) {
       segment.setDirectory(built);

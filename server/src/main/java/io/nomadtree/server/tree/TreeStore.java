@@ -7,6 +7,7 @@ import io.nomadtree.server.proto.LayoutState;
 import io.nomadtree.server.proto.PartitionUpdate;
 import io.nomadtree.server.proto.PartitionWrite;
 import io.nomadtree.server.proto.ShardWrites;
+import io.nomadtree.server.rpc.ClusterVersion;
 import io.nomadtree.server.runtime.MemoryAccount;
 import io.nomadtree.server.runtime.MemoryBudget;
 import io.nomadtree.server.storage.KeySpace;
@@ -125,8 +126,9 @@ public final class TreeStore {
       LongPredicate isOwned,
       LongUnaryOperator finalTimestamps,
       long horizon,
+      ClusterVersion version,
       MemoryAccount memory) {
-    return new PartitionCompactor(cache, isOwned, finalTimestamps, horizon, memory);
+    return new PartitionCompactor(cache, isOwned, finalTimestamps, horizon, version, memory);
   }
 
   /** All trees of a node have the same. */

@@ -27,7 +27,7 @@ class PartitionMaintainerTest {
     var _ = new TreeFixture(store, 1 << 20);
     LeaderFixture leader = LeaderFixture.startLeader(store, 0);
     TreeStore tree = leader.leadership().getState().getTree();
-    var _ = new PartitionMaintainer(leader.leadership(), leader.gate());
+    var _ = new PartitionMaintainer(leader.leadership(), leader.gate(), leader.router());
 
     long firstTimestamp =
         Timestamps.fromUnixMillis(leader.leadership().getTime().estimateUnixMillis());

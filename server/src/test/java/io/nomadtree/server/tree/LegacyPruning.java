@@ -9,7 +9,6 @@ import io.nomadtree.server.storage.KeySpace;
 import io.nomadtree.server.storage.KeyValueStore;
 import io.nomadtree.server.storage.RangeCursor;
 import io.nomadtree.server.storage.SortedEntries;
-import java.util.ArrayList;
 import java.util.List;
 
 /** Prunes a partition as data format 5 did. */
@@ -50,7 +49,8 @@ final class LegacyPruning {
     byte[] previousKey = null;
     SortedEntries packed = LegacyPacks.read(store, placementKey).entries();
     for (SortedEntries.Entry entry :
-        IndexDeriver.extendTail(packed, records, _ -> new ArrayList<>()).getEntries()) {
+        IndexDeriver.extendTail(packed, records, _ -> SortedEntries.EMPTY.openCursor())
+            .getEntries()) {
       byte[] key = entry.key();
       if (previousKey == null
           || !TreeKeys.isFieldKey(key)

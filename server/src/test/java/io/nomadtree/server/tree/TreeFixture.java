@@ -13,6 +13,7 @@ import io.nomadtree.server.proto.PartitionWrite;
 import io.nomadtree.server.proto.RewritePosition;
 import io.nomadtree.server.proto.ShardWrites;
 import io.nomadtree.server.proto.StoredWriter;
+import io.nomadtree.server.rpc.ClusterVersion;
 import io.nomadtree.server.runtime.MemoryAccount;
 import io.nomadtree.server.storage.KeyBuilder;
 import io.nomadtree.server.storage.KeySpace;
@@ -33,6 +34,7 @@ public final class TreeFixture {
   private long poolBytes = Long.MAX_VALUE / 4;
   private volatile TreeStore tree;
   private long clock;
+  private ClusterVersion version = new ClusterVersion(1, 1);
 
   /** Above every record, and above the result of each earlier attempt. */
   private long nextDueTimestamp = Long.MAX_VALUE / 2;
@@ -68,6 +70,10 @@ public final class TreeFixture {
     tree.getDirtyPartitions().setListener(() -> {});
   }
 
+  void setClusterVersion(ClusterVersion version) {
+    this.version = version;
+  }
+
   public TreeStore getTree() {
     return tree;
   }
@@ -98,7 +104,8 @@ public final class TreeFixture {
   /** Returns the next entry for the partitions that are due, or dirty since {@code timestamp}. */
   public ShardWrites.Builder computeCompaction(long timestamp, long finalThrough, long horizon) {
     PartitionCompactor compactor =
-        tree.createCompactor(_ -> true, _ -> finalThrough, horizon, new MemoryAccount(_ -> {}));
+        tree.createCompactor(
+            _ -> true, _ -> finalThrough, horizon, version, new MemoryAccount(_ -> {}));
     compactor.compactDirtyPartitions(timestamp, clock);
     return compactor.finish().toBuilder();
   }
@@ -128,7 +135,7 @@ public final class TreeFixture {
   /** Returns the next entry of a rewrite of partition 0, and moves {@code position} past it. */
   ShardWrites.Builder computeRewrite(HistoryFilter filter, RewritePosition.Builder position) {
     PartitionCompactor compactor =
-        tree.createCompactor(_ -> true, _ -> clock, 0, new MemoryAccount(_ -> {}));
+        tree.createCompactor(_ -> true, _ -> clock, 0, version, new MemoryAccount(_ -> {}));
     RewritePosition next = compactor.rewritePartitions(List.of(0L), filter, position.build());
     position.clear().mergeFrom(next);
     return compactor.finish().toBuilder();
@@ -161,7 +168,7 @@ public final class TreeFixture {
     int entryCount = compactAll(0);
     for (OptionalLong key = OptionalLong.of(0); key.isPresent(); entryCount++) {
       PartitionCompactor compactor =
-          tree.createCompactor(_ -> true, _ -> clock, horizon, new MemoryAccount(_ -> {}));
+          tree.createCompactor(_ -> true, _ -> clock, horizon, version, new MemoryAccount(_ -> {}));
       key = compactor.prunePartitions(key.getAsLong(), 20);
       apply(compactor.finish().toBuilder());
     }

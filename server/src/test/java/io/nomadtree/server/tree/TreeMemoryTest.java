@@ -8,6 +8,7 @@ import io.nomadtree.protocol.OperationKind;
 import io.nomadtree.protocol.Value;
 import io.nomadtree.server.proto.PartitionWrite;
 import io.nomadtree.server.proto.ShardWrites;
+import io.nomadtree.server.rpc.ClusterVersion;
 import io.nomadtree.server.runtime.MemoryBudget;
 import io.nomadtree.server.shard.LeaderFixture;
 import io.nomadtree.server.simulation.MemoryStore;
@@ -81,7 +82,9 @@ class TreeMemoryTest {
             Runnable::run,
             memory -> {
               PartitionCompactor compactor =
-                  tree.getTree().createCompactor(_ -> true, _ -> timestamp, 0, memory);
+                  tree.getTree()
+                      .createCompactor(
+                          _ -> true, _ -> timestamp, 0, new ClusterVersion(1, 1), memory);
               compactor.compactDirtyPartitions(-1, timestamp);
               return compactor.finish();
             });
