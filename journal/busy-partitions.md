@@ -66,4 +66,4 @@ The random script had one change in each transaction and missed it; `ConflictSce
 
 - The first download of a range reads all of it, once for each leader.
 - A scope with over 256 edges still lists all links of its partition.
-- A summary above a tenth of the tree cache is dropped, and each download then reads the whole range.
+- A summary above a tenth of the tree cache is dropped. [A small scope is then compared](bugs/large-summary-reads-all-changes.md), and a large one reads the whole range.

@@ -37,7 +37,8 @@ import org.jspecify.annotations.Nullable;
  * Runs the tasks that turn a partition's change index into a device's changes, so that a download
  * costs what changed. A few records are read directly. For a busy partition, the inserted nodes
  * come in pages that devices share, and the fields come from its {@link NetChanges}. A scope that
- * carries little of such a partition reads only the records that concern it.
+ * carries little of such a partition reads only the records that concern it. If the summary would
+ * be too large, a small scope is compared at both watermarks instead.
  */
 final class ChangeScanner {
   /** A range with more change records than fit in this is summarized. */
@@ -45,6 +46,12 @@ final class ChangeScanner {
 
   /** One record in 2 to this power ends a page, so that all devices reach the same pages. */
   private static final int PAGE_BOUNDARY_BITS = 5;
+
+  /** A walk's pages are rarely shared, so it must save this much of the index for each edge. */
+  private static final int MIN_CHANGED_BYTES_PER_EDGE = 2 << 10;
+
+  /** A walk of up to this many edges is always worthwhile. */
+  private static final int MIN_WALK_BUDGET = 256;
 
   private final TreeReader reader;
   private final ChangeFilter filter;
@@ -71,32 +78,34 @@ final class ChangeScanner {
     this.output = output;
   }
 
-  /** Sends the changes above {@code from}, or adds the tasks that will. */
-  void start(long from, StepCache cache) {
+  /**
+   * Sends the changes above {@code from}, or adds the tasks that will. Returns whether those follow
+   * the partition's links too.
+   */
+  boolean start(long from, StepCache cache) {
     if (reader.hasNetChanges(placementKey)) {
       NetChanges summary = loadPartitionSummary(from);
       long firstChange =
           summary != null
               ? summary.findFirstChange(from)
               : reader.getChangeLog().findFirstChange(placementKey, from);
-      if (firstChange <= to) {
-        addSummaryTasks(firstChange, summary);
-      }
-      return;
+      return firstChange <= to && addSummaryTasks(firstChange, summary);
     }
     ChangeLog.Page page = readDirectly(from);
     if (page.writes().isEmpty()) {
-      return;
+      return false;
     }
     long firstChange = page.writes().getFirst().getTimestamp();
     if (page.next() != null) {
-      addSummaryTasks(firstChange, loadPartitionSummary(from));
-    } else if (output.isWorthOwnChunk(page.byteCount())
+      return addSummaryTasks(firstChange, loadPartitionSummary(from));
+    }
+    if (output.isWorthOwnChunk(page.byteCount())
         && cache.recordDemand(task, firstChange, page.writes().getLast().getTimestamp())) {
       addLogTask(ScanTask.Kind.LOG, firstChange - 1, new ChangeLog.Position(firstChange, 0));
     } else {
       addWholeRange(page, firstChange - 1);
     }
+    return false;
   }
 
   /**
@@ -155,14 +164,22 @@ final class ChangeScanner {
     return new KeptNodes(reader, task.node(), task.scope(), since, to);
   }
 
-  private void addSummaryTasks(long firstChange, @Nullable NetChanges partitionSummary) {
+  /** Returns the result of {@link #start}. */
+  private boolean addSummaryTasks(long firstChange, @Nullable NetChanges partitionSummary) {
     // All devices whose watermark precedes the same change get the same tasks.
     long since = firstChange - 1;
     output.setFirstChange(firstChange);
     NetChanges summary = selectScope(partitionSummary, since);
     if (summary == null) {
+      long budget =
+          MIN_WALK_BUDGET
+              + reader.estimateChangedBytes(placementKey, since) / MIN_CHANGED_BYTES_PER_EDGE;
+      if (ScopeSize.isWithin(reader, task, since, to, budget)) {
+        output.addTask(task.continueAs(ScanTask.Kind.WALK, null));
+        return true;
+      }
       addLogTask(ScanTask.Kind.LOG, since, new ChangeLog.Position(firstChange, 0));
-      return;
+      return false;
     }
     if (summary.isSelection() || summary.hasHeaderChanges(since, to)) {
       addLogTask(
@@ -181,6 +198,7 @@ final class ChangeScanner {
               ScanTask.Kind.FIELDS,
               ChangePosition.newBuilder().setSince(since).build().toByteString()));
     }
+    return false;
   }
 
   /** Returns a summary of at least the changes above {@code since} in the task's scope, or null. */

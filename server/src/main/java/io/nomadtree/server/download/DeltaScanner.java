@@ -70,10 +70,10 @@ final class DeltaScanner {
       return;
     }
     long placementKey = task.node().placementKey();
-    if (filter.getChangeBound(placementKey) > from) {
-      new ChangeScanner(reader, filter, copier, task, to, output).start(from, cache);
-    }
-    if (filter.mayHaveLinks(placementKey)) {
+    boolean followsLinks =
+        filter.getChangeBound(placementKey) > from
+            && new ChangeScanner(reader, filter, copier, task, to, output).start(from, cache);
+    if (!followsLinks && filter.mayHaveLinks(placementKey)) {
       output.addTask(task.continueAs(ScanTask.Kind.LINKS, ByteString.EMPTY));
     }
   }

@@ -32,7 +32,7 @@ final class NetChangeCache {
     summaries.invalidate(new Key(treeId, placementKey));
   }
 
-  /** Returns a summary that covers {@code (from, to]}, or null if it would be too large. */
+  /** Returns a summary that covers {@code (from, to]}, or null if it is probably too large. */
   @Nullable NetChanges load(
       int treeId, TreeReader reader, long placementKey, long from, long to, boolean needsIndex) {
     Key key = new Key(treeId, placementKey);
@@ -41,10 +41,13 @@ final class NetChangeCache {
       summaries.asMap().remove(key, summary);
       return load(treeId, reader, placementKey, from, to, true);
     }
+    if (summary.refusesRange(from)) {
+      return null;
+    }
     long previousHeapBytes = summary.getHeapBytes();
     if (!summary.cover(reader, from, to, maxSummaryBytes)) {
       // The next download starts a summary of its own range.
-      summaries.asMap().remove(key, summary);
+      summaries.asMap().replace(key, summary, summary.createSuccessor(to));
       return null;
     }
     if (summary.getHeapBytes() != previousHeapBytes) {

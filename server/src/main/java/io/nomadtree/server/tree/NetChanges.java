@@ -75,6 +75,9 @@ public final class NetChanges {
   private long coveredTo;
   private volatile long heapBytes;
 
+  /** A range that starts below it is assumed to be too large. */
+  private volatile long lowestFrom;
+
   /** Only a summary that {@code isIndexed} can {@link #select}. */
   NetChanges(long placementKey, long timestamp, boolean isIndexed) {
     this.placementKey = placementKey;
@@ -103,6 +106,20 @@ public final class NetChanges {
         .beginField(Field.NAME_FIELD_NUMBER, nameLength)
         .addContent(name, nameStart, nameLength)
         .beginField(Field.VALUE_FIELD_NUMBER, valueSize);
+  }
+
+  /** Returns an empty summary that refuses the ranges for which this one was too large. */
+  NetChanges createSuccessor(long timestamp) {
+    NetChanges successor = new NetChanges(placementKey, timestamp, isIndexed());
+    successor.lowestFrom = lowestFrom;
+    return successor;
+  }
+
+  /**
+   * Returns whether it, or a predecessor, was too large for a range like that after {@code from}.
+   */
+  boolean refusesRange(long from) {
+    return from < lowestFrom;
   }
 
   boolean isIndexed() {
@@ -156,11 +173,26 @@ public final class NetChanges {
 
   private boolean add(TreeReader reader, long from, long to, long maxBytes) {
     ChangeRange range = new ChangeRange(isIndexed());
-    return range.readRecords(reader, placementKey, from, to, maxBytes)
-        && addRange(reader, range, maxBytes);
+    boolean isRead = range.readRecords(reader, placementKey, from, to, maxBytes);
+    long[] added = range.timestamps.build().toArray();
+    if (isRead && addRange(reader, range, added, maxBytes)) {
+      return true;
+    }
+    raiseLowestFrom(added);
+    return false;
   }
 
-  private synchronized boolean addRange(TreeReader reader, ChangeRange range, long maxBytes) {
+  /** The next attempt starts after half of the records, so that few attempts read each record. */
+  private synchronized void raiseLowestFrom(long[] added) {
+    if (added.length + timestampCount > 0) {
+      long median =
+          added.length > timestampCount ? added[added.length / 2] : timestamps[timestampCount / 2];
+      lowestFrom = Math.max(lowestFrom, median);
+    }
+  }
+
+  private synchronized boolean addRange(
+      TreeReader reader, ChangeRange range, long[] addedTimestamps, long maxBytes) {
     int previousCount = structureTimestamps.size() + headerTimestamps.size();
     structureTimestamps.addAll(range.structureTimestamps);
     headerTimestamps.addAll(range.headerTimestamps);
@@ -175,7 +207,7 @@ public final class NetChanges {
       addHeapBytes(subtrees.getHeapBytes() - previousBytes);
     }
     // Last, because a range whose reads have failed is added again.
-    addTimestamps(range.timestamps.build().toArray());
+    addTimestamps(addedTimestamps);
     return true;
   }
 

@@ -9,6 +9,7 @@ import io.nomadtree.protocol.Node;
 import io.nomadtree.protocol.Value;
 import io.nomadtree.server.proto.ReferenceWrite;
 import io.nomadtree.server.proto.StoredFieldVersion;
+import io.nomadtree.server.proto.StoredSegment;
 import io.nomadtree.server.rpc.Futures;
 import io.nomadtree.server.storage.Messages;
 import io.nomadtree.server.storage.RangeCursor;
@@ -53,6 +54,16 @@ public final class TreeReader implements Ancestry, AutoCloseable {
   public @Nullable NetChanges loadNetChanges(
       long placementKey, long from, long to, boolean needsIndex) {
     return partitions.getCache().loadNetChanges(this, placementKey, from, to, needsIndex);
+  }
+
+  /** Returns about the size of the index entries of a partition's records above {@code from}. */
+  public long estimateChangedBytes(long placementKey, long from) {
+    List<StoredSegment> segments = partitions.getPartition(placementKey).head.segments;
+    return segments
+        .subList(SegmentReader.findSegmentAfter(segments, from), segments.size())
+        .stream()
+        .mapToLong(StoredSegment::getByteCount)
+        .sum();
   }
 
   public EdgeReader getEdges() {

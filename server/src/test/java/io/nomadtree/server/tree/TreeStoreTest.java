@@ -31,7 +31,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TreeStoreTest {
   private static final Cell BALANCE = new Cell(NodeId.ROOT, "balance");
@@ -192,7 +191,6 @@ class TreeStoreTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void secondDownloadRereadsNoChangesOfASummaryAboveATenthOfTheCache() {
     assertThat(countStepsOfSecondSummaryLoad(2 << 20)).isLessThan(100);
   }

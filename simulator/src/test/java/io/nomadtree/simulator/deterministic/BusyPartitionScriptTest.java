@@ -8,6 +8,7 @@ import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Placement;
 import io.nomadtree.protocol.Subscription;
 import io.nomadtree.server.auth.Principal;
+import io.nomadtree.server.simulation.SimulatedNode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -74,6 +75,39 @@ class BusyPartitionScriptTest extends ScriptedTestBase {
   }
 
   @Test
+  void readsNoChangesOutsideTheScopeIfTheirSummaryIsTooLarge() {
+    restartWithCache(256 << 10);
+    List<SimulatedDevice> devices = new ArrayList<>();
+    for (int index = 0; index < 3; index++) {
+      devices.add(addReader(createSubscription("").addExcludedPaths(getPath("/orders"))));
+      placeOrders(1);
+    }
+    placeOrders(ORDER_COUNT);
+    commit(
+        office,
+        tx -> {
+          tx.rename(tx.resolve(getPath("/notes/b")), "renamed");
+          tx.set(contact, "phone", "2");
+          orderIds.forEach(order -> tx.set(order, "status", "shipped"));
+        });
+    // The first download finds that the summary does not fit.
+    sync(devices.removeFirst());
+    simulation.runFor(1000);
+
+    for (SimulatedDevice device : devices) {
+      long initialStepCount = countCursorSteps();
+      sync(device);
+      assertThat(countCursorSteps() - initialStepCount).isLessThan(ORDER_COUNT / 4);
+    }
+  }
+
+  private void restartWithCache(long cacheBytes) {
+    cluster.setCacheBytes(cacheBytes);
+    simulation.getNodes().forEach(SimulatedNode::kill);
+    simulation.getNodes().forEach(SimulatedNode::start);
+  }
+
+  @Test
   void readsFewLinksOutsideTheScope() {
     SimulatedDevice device = addReader(createSubscription("").addExcludedPaths(getPath("/orders")));
     insertLinkedOrders(2000);
@@ -119,6 +153,17 @@ class BusyPartitionScriptTest extends ScriptedTestBase {
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3, 4, 5, 6})
   void followsRandomChangesAcrossTheEdgesOfScopes(int seed) {
+    followRandomChanges(seed);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void followsRandomChangesIfNoSummaryFits(int seed) {
+    restartWithCache(4 << 10);
+    followRandomChanges(seed);
+  }
+
+  private void followRandomChanges(int seed) {
     Random random = new Random(seed);
     List<SimulatedDevice> devices =
         List.of(

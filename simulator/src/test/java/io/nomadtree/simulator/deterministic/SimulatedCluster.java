@@ -177,6 +177,13 @@ final class SimulatedCluster {
             .withRestoreTarget(settings.isRestoreTarget());
   }
 
+  /** Applies to the processes that start afterwards. */
+  void setCacheBytes(long value) {
+    settings =
+        new NodeSettings(settings.retention(), value, settings.evaluationBytes())
+            .withRestoreTarget(settings.isRestoreTarget());
+  }
+
   /** Founds the cluster at version 0, as release 0.4.0 did. Call it before the simulation runs. */
   void foundAtVersionZero() {
     maxClusterVersion = 0;
