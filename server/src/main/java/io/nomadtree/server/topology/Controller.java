@@ -17,6 +17,7 @@ import io.nomadtree.server.runtime.Scheduler;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -49,6 +50,7 @@ final class Controller {
   private final Map<Integer, ReceivedReport> reportsByNodeId = new TreeMap<>();
   private final Map<Integer, Long> nextSplitTicksByShardId = new HashMap<>();
   private final LoadBalancer loadBalancer = new LoadBalancer();
+  private final SlowNodeBalancer slowNodeBalancer = new SlowNodeBalancer();
   private final WeightBalancer weightBalancer = new WeightBalancer();
 
   /** The last map that was appended. It need not be committed yet. */
@@ -160,13 +162,18 @@ final class Controller {
         });
     ClusterVersions.activateIfSaved(next, reports);
     SharedShards.markShards(next, reports.values());
+    Set<Integer> slowNodeIds =
+        next.getSettings().getBalances()
+            ? slowNodeBalancer.updateSlowNodes(reports.values(), tickCount)
+            : Set.of();
     new PlacementPlanner(
             next,
             reports.keySet(),
             nodeId -> reports.containsKey(nodeId) && reports.get(nodeId).getIsWarmingUp())
-        .plan(/* evensLeaderCounts= */ !loadBalancer.holdsLeaders(tickCount));
+        .plan(nodeId -> !loadBalancer.holdsLeaders(tickCount) && !slowNodeIds.contains(nodeId));
     if (next.getSettings().getBalances()) {
-      loadBalancer.balance(next, reports, tickCount);
+      slowNodeBalancer.balance(next, reports, tickCount);
+      loadBalancer.balance(next, reports, slowNodeIds, tickCount);
       weightBalancer.balance(next, reports, tickCount);
     }
   }

@@ -62,7 +62,8 @@ final class PlacementPlanner {
     Arrays.setAll(copysetLabels, nodeId -> replicaCounts[nodeId] == 0 ? 0 : copysetLabels[nodeId]);
   }
 
-  void plan(boolean evensLeaderCounts) {
+  /** It evens out the numbers of leaderships among the nodes that {@code takesPart} accepts. */
+  void plan(IntPredicate takesPart) {
     if (MapEdits.hasUnreportedHost(map)) {
       return;
     }
@@ -77,8 +78,8 @@ final class PlacementPlanner {
       shards.forEach(this::spreadOverZones);
       shards.forEach(this::spreadOverCopysets);
       balanceReplicas(shards, fillCopysets(shards));
-      if (evensLeaderCounts && ClusterMaps.isSettled(map.build())) {
-        new LeaderBalancer(map, usableNodeIds).balance();
+      if (ClusterMaps.isSettled(map.build())) {
+        new LeaderBalancer(map, usableNodeIds.stream().filter(takesPart::test).toList()).balance();
       }
     }
   }

@@ -153,6 +153,11 @@ public final class Topology {
     return map;
   }
 
+  /** Returns the {@code response_micros} of this node's reports. */
+  public int getResponseMicros() {
+    return loadMeter.getResponseMicros();
+  }
+
   /** Returns the calls that this node's replicas have served, by group ID and kind. */
   public Map<Integer, Map<String, Long>> countCalls() {
     Map<Integer, Map<String, Long>> counts = new TreeMap<>();
@@ -324,7 +329,7 @@ public final class Topology {
 
   /** Returns the part of {@code report} whose change must not wait for the next second. */
   private static NodeReport removeMeasurements(NodeReport report) {
-    NodeReport.Builder state = report.toBuilder().clearMinCpuPercent().clearMaxCpuPercent();
+    NodeReport.Builder state = report.toBuilder().clearMinCpuPercent().clearMaxCpuPercent().clearResponseMicros();
     for (LeaderReport.Builder leader : state.getLeadersBuilderList()) {
       leader
           .clearRequestsPerSecond()
@@ -340,6 +345,7 @@ public final class Topology {
             .setSavedClusterVersion(map.getSettings().getClusterVersion())
             .setNode(node.self())
             .setIsWarmingUp(node.environment().isWarmingUp())
+            .setResponseMicros(loadMeter.getResponseMicros())
             .setMinCpuPercent(loadMeter.getRecentCpuPercents().getMin())
             .setMaxCpuPercent(loadMeter.getRecentCpuPercents().getMax());
     for (GroupReplica replica : replicas.join().getAll()) {
