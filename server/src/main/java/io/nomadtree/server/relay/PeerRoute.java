@@ -11,7 +11,16 @@ import java.util.concurrent.atomic.AtomicInteger;
  */
 final class PeerRoute {
   /** After this many ticks without an ack, other hops are probed. */
-  private static final int SUSPICION_TICK_COUNT = 4;
+  private static final int MIN_SUSPICION_TICK_COUNT = 4;
+
+  /**
+   * A direct ack within this many ticks of a suspicion shows an overloaded node, whose load probes
+   * and relays would raise. That doubles the ticks until a suspicion, up to this count.
+   */
+  private static final int MAX_SUSPICION_TICK_COUNT = 16;
+
+  /** Each time that this many ticks have passed without such an ack, that count halves. */
+  private static final int DECAY_TICK_COUNT = 120;
 
   /** The direct link is used again after it has returned an ack in this many consecutive ticks. */
   private static final int RECOVERY_TICK_COUNT = 8;
@@ -44,6 +53,12 @@ final class PeerRoute {
   /** The hop of the latest message from the peer, or 0 if that has been acknowledged. */
   private volatile int incomingHopNodeId;
 
+  private int suspicionTickCount = MIN_SUSPICION_TICK_COUNT;
+  private int decayTickCount;
+
+  /** The ticks without a direct ack since the direct link was first suspected, or 0. */
+  private int outageTickCount;
+
   private int silentTickCount;
   private int directAckTickCount;
   private int idleTickCount;
@@ -68,7 +83,7 @@ final class PeerRoute {
   }
 
   boolean isSuspected() {
-    return silentTickCount >= SUSPICION_TICK_COUNT;
+    return silentTickCount >= suspicionTickCount;
   }
 
   /** Any thread can call it. */
@@ -138,17 +153,33 @@ final class PeerRoute {
       nextHopNodeId = peerNodeId;
     }
     ackedHopNodeIds.clear();
+    updateSuspicionTimeout(hasDirectAck);
 
     if (isAcked || isReplaced || idleTickCount == IDLE_TICK_COUNT) {
       silentTickCount = 0;
     } else if (isUsed || silentTickCount > 0) {
-      silentTickCount = Math.min(silentTickCount + 1, SUSPICION_TICK_COUNT);
+      silentTickCount = Math.min(silentTickCount + 1, suspicionTickCount);
     }
     // The peer has given up the direct link, so replies to it need not time out first.
     int hopNodeId = incomingHopNodeId;
     if (!isRelayed() && hopNodeId != 0 && hopNodeId != peerNodeId) {
-      silentTickCount = SUSPICION_TICK_COUNT;
+      silentTickCount = suspicionTickCount;
     }
     return isReplaced;
+  }
+
+  private void updateSuspicionTimeout(boolean hasDirectAck) {
+    if (hasDirectAck && outageTickCount > 0 && outageTickCount <= MAX_SUSPICION_TICK_COUNT) {
+      suspicionTickCount = Math.min(2 * suspicionTickCount, MAX_SUSPICION_TICK_COUNT);
+      decayTickCount = 0;
+    } else if (++decayTickCount == DECAY_TICK_COUNT) {
+      suspicionTickCount = Math.max(suspicionTickCount / 2, MIN_SUSPICION_TICK_COUNT);
+      decayTickCount = 0;
+    }
+    if (hasDirectAck) {
+      outageTickCount = 0;
+    } else if (outageTickCount > 0 || isSuspected()) {
+      outageTickCount = Math.min(outageTickCount + 1, MAX_SUSPICION_TICK_COUNT + 1);
+    }
   }
 }

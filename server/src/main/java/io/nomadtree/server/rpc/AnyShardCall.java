@@ -12,13 +12,13 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * A read that any shard can answer. It asks one shard, and three more if that is slow. It asks
- * growing numbers of others only while none of those four has a leader, because a cluster that is
- * slow from overload must not get further calls. Used once.
+ * growing numbers of others only while none of the asked ones has a leader, because a cluster that
+ * is slow from overload must not get further calls. Used once.
  */
 public final class AnyShardCall {
   private static final long WAVE_DELAY_MILLIS = 100;
   private static final int HEDGED_SHARD_COUNT = 4;
-  private static final int GROWTH_FACTOR = 8;
+  private static final int GROWTH_FACTOR = 3;
 
   public record Answer(int shardId, ShardResponse response) {}
 
@@ -67,7 +67,7 @@ public final class AnyShardCall {
     }
     if (askedCount < HEDGED_SHARD_COUNT) {
       sendWave(askedCount, Math.min(shards.size(), HEDGED_SHARD_COUNT));
-    } else if (shards.subList(0, HEDGED_SHARD_COUNT).stream().anyMatch(this::canStillAnswer)) {
+    } else if (shards.subList(0, askedCount).stream().anyMatch(this::canStillAnswer)) {
       scheduleWave(askedCount);
     } else {
       sendWave(askedCount, Math.min(shards.size(), GROWTH_FACTOR * askedCount));

@@ -29,6 +29,10 @@ import java.util.concurrent.ConcurrentHashMap;
 final class LeaderCalls {
   private static final long SWEEP_INTERVAL_MILLIS = 50;
   private static final int MAX_QUERIES_PER_SWEEP = 64;
+
+  /** A member is asked again once it has answered, or after this time. */
+  private static final long QUERY_TIMEOUT_MILLIS = 500;
+
   private static final long FIRST_RESEND_MILLIS = 1000;
   private static final long CALL_TIMEOUT_MILLIS = 60_000;
 
@@ -51,6 +55,9 @@ final class LeaderCalls {
     int leaderNodeId;
     long term;
     long silentSinceMillis = NEVER;
+
+    /** When the members whose answers are outstanding were asked who leads. */
+    final Map<Integer, Long> queryMillisByNodeId = new HashMap<>(0);
 
     Route(List<Integer> memberNodeIds) {
       this.memberNodeIds = memberNodeIds;
@@ -213,6 +220,7 @@ final class LeaderCalls {
   }
 
   private void handleHint(int senderNodeId, Route route, RpcMessage reply, List<Runnable> actions) {
+    route.queryMillisByNodeId.remove(senderNodeId);
     LeaderHint hint = reply.getLeaderHint();
     Call rejected = calls.get(reply.getCallId());
     if (rejected != null && rejected.targetNodeId == senderNodeId) {
@@ -237,6 +245,7 @@ final class LeaderCalls {
 
   private synchronized void handleDisconnect(int peerNodeId) {
     for (Route route : routes.values()) {
+      route.queryMillisByNodeId.remove(peerNodeId);
       if (route.leaderNodeId == peerNodeId) {
         route.leaderNodeId = 0;
       }
@@ -285,7 +294,13 @@ final class LeaderCalls {
                 .setShardId(shardId)
                 .setFindLeader(true)
                 .build();
-        route.memberNodeIds.forEach(member -> actions.add(() -> endpoint.send(member, query)));
+        for (int member : route.memberNodeIds) {
+          Long queryMillis = route.queryMillisByNodeId.get(member);
+          if (queryMillis == null || nowMillis - queryMillis >= QUERY_TIMEOUT_MILLIS) {
+            route.queryMillisByNodeId.put(member, nowMillis);
+            actions.add(() -> endpoint.send(member, query));
+          }
+        }
       }
       sweepCount++;
       isSweepScheduled = false;

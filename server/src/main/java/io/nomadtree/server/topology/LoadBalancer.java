@@ -51,7 +51,11 @@ final class LoadBalancer {
   }
 
   /** {@code reportsByNodeId} has the responsive nodes. The slow ones get no leadership. */
-  void balance(ClusterMap.Builder map, Map<Integer, NodeReport> reportsByNodeId, Set<Integer> slowNodeIds, long tick) {
+  void balance(
+      ClusterMap.Builder map,
+      Map<Integer, NodeReport> reportsByNodeId,
+      Set<Integer> slowNodeIds,
+      long tick) {
     reportsByNodeId
         .values()
         .forEach(report -> startCooldowns(map, report, reportsByNodeId.keySet(), tick));

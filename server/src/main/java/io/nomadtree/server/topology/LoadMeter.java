@@ -8,8 +8,9 @@ import java.util.IntSummaryStatistics;
 import java.util.Map;
 
 /**
- * Moving averages of one node's CPU use and of the requests that each of its replicas serves, and its response time.
- * Confined to the topology's scheduler, which calls {@link #update} once a second.
+ * Moving averages of one node's CPU use and of the requests that each of its replicas serves, and
+ * its response time. Confined to the topology's scheduler, which calls {@link #update} once a
+ * second.
  */
 final class LoadMeter {
   private static final double NEW_SAMPLE_WEIGHT = 0.4;

@@ -329,7 +329,8 @@ public final class Topology {
 
   /** Returns the part of {@code report} whose change must not wait for the next second. */
   private static NodeReport removeMeasurements(NodeReport report) {
-    NodeReport.Builder state = report.toBuilder().clearMinCpuPercent().clearMaxCpuPercent().clearResponseMicros();
+    NodeReport.Builder state =
+        report.toBuilder().clearMinCpuPercent().clearMaxCpuPercent().clearResponseMicros();
     for (LeaderReport.Builder leader : state.getLeadersBuilderList()) {
       leader
           .clearRequestsPerSecond()

@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nomadtree.server.inspection.TokenEndingSource;
 import io.nomadtree.server.runtime.Transport.Channel;
+import io.nomadtree.server.simulation.SimulatedNetwork;
 import io.nomadtree.simulator.deterministic.TrafficRecorder.Message;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -64,6 +66,47 @@ class FixedTrafficScriptTest extends ShardedTestBase {
     assertThat(messages)
         .filteredOn(message -> message.rpc().getRequest().getInspection().hasTokenEndings())
         .hasSizeLessThanOrEqualTo(4);
+  }
+
+  /** Each message takes up to 1.5 s, as between nodes that lack CPU. */
+  @Test
+  void slowMessagesCauseFewProbesAndQueriesForLeaders() {
+    startCluster(NODE_COUNT, SHARD_COUNT, /* hasArchive= */ true);
+    List<TokenEndingSource> sources =
+        IntStream.rangeClosed(1, NODE_COUNT)
+            .mapToObj(nodeId -> new TokenEndingSource(getNode(nodeId).getReadServices().router()))
+            .toList();
+    Runnable load =
+        () -> {
+          for (int second = 0; second < IDLE_SECONDS; second++) {
+            sources.forEach(
+                source -> {
+                  var _ = source.readEndings(0);
+                });
+            simulation.runFor(1000);
+          }
+        };
+    simulation.getNetwork().setConditions(new SimulatedNetwork.Conditions(1500, 0, 0, 0, 1));
+    load.run();
+
+    List<Message> messages = cluster.getTraffic().record(load);
+    simulation.getNetwork().setConditions(SimulatedNetwork.Conditions.HEALTHY);
+
+    Map<String, Double> rates = new TreeMap<>();
+    for (Message message : messages) {
+      String kind =
+          message.rpc().hasFindLeader()
+              ? "queries"
+              : message.rpc().getRequest().getInspection().hasTokenEndings()
+                  ? "token endings"
+                  : message.channel().name();
+      rates.merge(kind, 1.0 / NODE_COUNT / IDLE_SECONDS, Double::sum);
+    }
+    if (System.getProperty("nomadtree.nodes") != null) {
+      System.out.println("messages a second of a slow node: " + rates);
+    }
+    assertThat(rates.get("queries")).isLessThan(40);
+    assertThat(rates.get("RELAY")).isLessThan(85);
   }
 
   @Test
