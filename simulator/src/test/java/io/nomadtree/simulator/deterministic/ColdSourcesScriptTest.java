@@ -95,15 +95,18 @@ class ColdSourcesScriptTest extends ShardedTestBase {
           nodes[0] = tx.insert(prices, "group", Map.of());
           nodes[1] = tx.insert(nodes[0], "member", Map.of("price", 1));
         });
+    reprice(PRODUCT_COUNT / 20);
     simulation.runFor(NIGHT_MILLIS);
-    commit(office, tx -> tx.set(products.getFirst(), "price", 2));
-    assertEachRepViolates(products.getFirst());
+    commit(office, tx -> tx.set(products.get(1), "price", 2));
     simulation.runFor(NIGHT_MILLIS);
+    assertEachRepViolates(products.get(1));
 
     commit(office, tx -> tx.delete(nodes[0]));
 
-    assertEachRepViolates(nodes[1]);
-    assertEachRepViolates(nodes[1]);
+    // The load for the first line extends each node's cache beyond the delete.
+    fleet.drain(reps);
+    reps.forEach(rep -> assertViolates(rep, products.getFirst()));
+    reps.forEach(rep -> assertViolates(rep, nodes[1]));
   }
 
   /** The change is below the share that makes the other nodes read the page again. */
@@ -125,14 +128,16 @@ class ColdSourcesScriptTest extends ShardedTestBase {
 
   private void assertEachRepViolates(NodeId product) {
     fleet.drain(reps);
-    for (SimulatedDevice rep : reps) {
-      rep.getMonitor().getRecorder().allowError(ErrorCode.RULE_VIOLATED);
-      Map<String, ?> fields = Map.of("price", 1, "product", NodeReference.pinned(product));
-      TransactionId id = rep.getDevice().transact(tx -> tx.insert(account, "", fields)).id();
-      fleet.drain(List.of(rep));
-      assertThat(rep.getDevice().findVerdict(id).getError().getCode())
-          .isEqualTo(ErrorCode.RULE_VIOLATED);
-    }
+    reps.forEach(rep -> assertViolates(rep, product));
+  }
+
+  private void assertViolates(SimulatedDevice rep, NodeId product) {
+    rep.getMonitor().getRecorder().allowError(ErrorCode.RULE_VIOLATED);
+    Map<String, ?> fields = Map.of("price", 1, "product", NodeReference.pinned(product));
+    TransactionId id = rep.getDevice().transact(tx -> tx.insert(account, "", fields)).id();
+    upload(rep);
+    assertThat(rep.getDevice().findVerdict(id).getError().getCode())
+        .isEqualTo(ErrorCode.RULE_VIOLATED);
   }
 
   private void prepareFleet(String sourcePath) {
