@@ -18,7 +18,7 @@ export function RetryConflicts(props: {
         const operation = operations.get(index);
         const others = consent.filter((each) => each !== index);
         return (
-          <div key={index} class="listed failed">
+          <div key={`${index} ${conflict.guardFailure}`} class="listed failed">
             {conflict.allowsConsent ? (
               <label>
                 <input

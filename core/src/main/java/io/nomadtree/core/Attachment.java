@@ -7,6 +7,8 @@ import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.Value;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -90,18 +92,29 @@ public record Attachment(String sha256, int size, NodeId node, String field) {
 
   /** Returns whether {@code transaction} sets or inserts this value, in any field. */
   public boolean isWrittenBy(Transaction transaction) {
-    String text = toString();
     for (Operation operation : transaction.getOperationsList()) {
-      if (operation.getSet().getValue().getText().equals(text)) {
+      if (listWrittenBy(operation).contains(this)) {
         return true;
-      }
-      for (Field inserted : operation.getInsert().getFieldsList()) {
-        if (inserted.getValue().getText().equals(text)) {
-          return true;
-        }
       }
     }
     return false;
+  }
+
+  /** Returns the attachments that {@code operation} sets or inserts. */
+  public static List<Attachment> listWrittenBy(Operation operation) {
+    List<Value> values = new ArrayList<>();
+    values.add(operation.getSet().getValue());
+    for (Field inserted : operation.getInsert().getFieldsList()) {
+      values.add(inserted.getValue());
+    }
+    List<Attachment> attachments = new ArrayList<>();
+    for (Value value : values) {
+      Attachment attachment = find(value);
+      if (attachment != null) {
+        attachments.add(attachment);
+      }
+    }
+    return attachments;
   }
 
   @Override

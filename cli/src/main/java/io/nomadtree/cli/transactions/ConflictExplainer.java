@@ -85,6 +85,7 @@ final class ConflictExplainer {
     return conflicts.stream()
         .filter(conflict -> conflict.get("allowsConsent").booleanValue() == allowsConsent)
         .map(conflict -> conflict.get("operationIndex").asText())
+        .distinct()
         .collect(Collectors.joining(","));
   }
 

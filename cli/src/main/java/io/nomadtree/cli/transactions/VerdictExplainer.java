@@ -194,6 +194,7 @@ final class VerdictExplainer {
       case NODE_REDIRECTED ->
           "it names a node that the retry of work which it needs has redirected";
       case VALUE_ERASED -> "an erasure has removed its value";
+      case ATTACHMENT_MISSING -> "the server lacks the content of its attachment";
       case NODE_MISSING -> "it names a node that never existed";
       case SUCCESSOR_CONFLICT -> "work that had followed it has already written the same data";
       case GUARD_FAILURE_UNSPECIFIED, UNRECOGNIZED -> "its guard was false";

@@ -33,6 +33,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -96,6 +97,7 @@ public final class Replayer {
   private final Set<NodeId> omittedNodes = new HashSet<>();
 
   private final Random random;
+  private final Predicate<Operation> lacksAttachment;
 
   /** Whether the work waits after a restore. It can then only skip or apply its operations. */
   private boolean isWaiting;
@@ -106,8 +108,18 @@ public final class Replayer {
    * @param redirects the nodes to use in place of those that the originals name
    */
   public Replayer(Map<NodeId, NodeId> redirects, Random random) {
+    this(redirects, random, /* lacksAttachment= */ operation -> false);
+  }
+
+  /**
+   * As {@link #Replayer(Map, Random)}. An operation for which {@code lacksAttachment} holds needs a
+   * consent, because it writes an attachment whose content cannot be uploaded.
+   */
+  public Replayer(
+      Map<NodeId, NodeId> redirects, Random random, Predicate<Operation> lacksAttachment) {
     this.redirects = new RetryRedirects(redirects);
     this.random = random;
+    this.lacksAttachment = lacksAttachment;
   }
 
   /**
@@ -238,6 +250,7 @@ public final class Replayer {
                   && operation.hasResolve()
                   && !operation.getIsReplayed();
           Operation mapped = mapNodes(isWaiting ? operation : renamer.renameFields(index));
+          checkAttachments(index, mapped);
           replayOperation(index, mapped.toBuilder().setIsReplayed(!isAddedResolve).build());
         }
         if (formerId != null && substitute != null) {
@@ -253,6 +266,20 @@ public final class Replayer {
       return conflicts.isEmpty() && !omittedNodes.isEmpty()
           ? listUsesOfOmittedNodes(original, amendments, mapping)
           : conflicts;
+    }
+
+    private void checkAttachments(int index, Operation operation) {
+      String token = index + "-attachment";
+      if (lacksAttachment.test(operation) && !amendments.consentTokens.contains(token)) {
+        conflicts.add(
+            new RetryConflict(
+                index,
+                operation,
+                GuardFailure.ATTACHMENT_MISSING,
+                describeFailure(GuardFailure.ATTACHMENT_MISSING),
+                RetryConflict.Current.NONE,
+                token));
+      }
     }
 
     /** A failing operation is applied too, so that later ones are tried as after a consent. */
@@ -415,6 +442,8 @@ public final class Replayer {
       case SUCCESSOR_CONFLICT ->
           "work that had followed it before the restore has already written the same data";
       case VALUE_ERASED -> "an erasure has removed its value, so skip or replace it";
+      case ATTACHMENT_MISSING ->
+          "the server lacks the content of its attachment, which its author cannot upload while revoked";
       case VALUE_CHANGED -> "it would overwrite a value that its author did not observe";
       case POSITION_CHANGED ->
           "it would overwrite a parent or name that its author did not observe";

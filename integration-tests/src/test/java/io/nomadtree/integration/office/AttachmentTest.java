@@ -163,6 +163,41 @@ class AttachmentTest extends OfficeTestBase {
   }
 
   @Test
+  void retryNeedsConsentToContentThatARevokedAuthorCannotUpload() {
+    Device rep = openDevice(west);
+    Attachment uploaded = attachAndUpload(rep, "~/west/acme").attachment;
+    Saved saved =
+        save(
+            rep,
+            tx -> {
+              NodeId acme = tx.resolve(topPath + "/west/acme");
+              tx.set(acme, "copy", uploaded.toString());
+              return tx.attach(acme, "signature", createContent(20_000));
+            });
+    admin.post("/v1/devices/update", "{'subject':'%s','action':'REVOKE'}", rep.getSubject());
+    assertFails(() -> rep.sync(SYNC_TIMEOUT), "revoked");
+    assertFails(() -> rep.uploadAttachments(SYNC_TIMEOUT), "revoked");
+
+    JsonNode listing = admin.post("/v1/inbox/retry", "{'transaction':'%s'}", saved.transaction);
+
+    assertThat(listing.get("verdicts")).isEmpty();
+    assertThat(listing.findValuesAsText("guardFailure")).containsExactly("ATTACHMENT_MISSING");
+    assertThat(listing.at("/conflicts/0/operationIndex").asInt()).isOne();
+
+    JsonNode retried =
+        admin.post(
+            "/v1/inbox/retry",
+            "{'transaction':'%s','consent':[1],'base':'%s'}",
+            saved.transaction,
+            listing.get("base").asText());
+    assertThat(retried.at("/verdicts/0/status").asText()).isEqualTo("committed");
+
+    admin.reinstateSubject(rep.getSubject());
+    syncAndUpload(rep);
+    assertThat(download(admin, saved.attachment)).hasSize(20_000);
+  }
+
+  @Test
   void staysInTheInboxAndFollowsTheRetry() throws Exception {
     ApiCaller east = new ApiCaller(admin.url(), issueToken("east", Duration.ofHours(1)), topPath);
     Device rep = openDevice(west);

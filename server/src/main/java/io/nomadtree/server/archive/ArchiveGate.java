@@ -2,6 +2,7 @@ package io.nomadtree.server.archive;
 
 import io.nomadtree.core.NodeId;
 import io.nomadtree.server.download.ClusterClock;
+import io.nomadtree.server.objectstore.ObjectStore;
 import io.nomadtree.server.proto.ArchiveRequest;
 import io.nomadtree.server.proto.ArchiveResponse;
 import io.nomadtree.server.proto.ArchiveWait;
@@ -15,6 +16,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Holds a node's replies until the archive has what they acknowledge, so that no restore loses it.
@@ -124,6 +126,11 @@ public final class ArchiveGate {
 
   public boolean isRequired() {
     return hasArchive() && settings.gate().isRequired();
+  }
+
+  /** Returns null if the node has no archive. */
+  public @Nullable ObjectStore findStore() {
+    return settings.store();
   }
 
   public boolean hasArchive() {

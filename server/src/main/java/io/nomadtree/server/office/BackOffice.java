@@ -90,7 +90,9 @@ public final class BackOffice {
             "POST /v1/revert",
             (cluster, request) -> Reverts.revertPage(cluster, request, idempotencyKeys)),
         createEndpoint("GET /v1/inbox", TransactionListing::listInbox),
-        createGatedEndpoint("POST /v1/inbox/retry", InboxActions::retry),
+        createGatedEndpoint(
+            "POST /v1/inbox/retry",
+            (cluster, request) -> InboxActions.retry(cluster, request, archiveGate.findStore())),
         createEndpoint("GET /v1/inbox/later-writes", LaterWrites::listWrites),
         createGatedEndpoint("POST /v1/inbox/bulk", BulkActions::resolvePage),
         createGatedEndpoint("POST /v1/inbox/dismiss", InboxActions::dismiss));

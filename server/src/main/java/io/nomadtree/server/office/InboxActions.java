@@ -8,7 +8,9 @@ import io.nomadtree.protocol.Verdict;
 import io.nomadtree.server.json.Arguments;
 import io.nomadtree.server.json.Json;
 import io.nomadtree.server.json.TransactionJson;
+import io.nomadtree.server.objectstore.ObjectStore;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The office's retry or dismissal of one piece of work. Each new transaction carries a {@code
@@ -37,11 +39,15 @@ final class InboxActions {
             : attempt;
   }
 
-  static ObjectNode retry(ClusterAccess cluster, Arguments request) {
+  /** {@code objects} has the attachments. It is null if the cluster has no archive. */
+  static ObjectNode retry(ClusterAccess cluster, Arguments request, @Nullable ObjectStore objects) {
     InboxActions actions = new InboxActions(cluster, request);
     ObjectNode reply = Json.createObject();
+    var attachments = new MissingAttachments(cluster, objects, actions.firstAttempt);
     return actions.addVerdicts(
-        reply, InboxRetry.runRetry(cluster, request, actions.attempt, actions.firstAttempt, reply));
+        reply,
+        InboxRetry.runRetry(
+            cluster, request, actions.attempt, actions.firstAttempt, attachments, reply));
   }
 
   static ObjectNode dismiss(ClusterAccess cluster, Arguments request) {

@@ -63,6 +63,7 @@ final class InboxRetry {
   private final TransactionRecord attempt;
 
   private final TransactionRecord firstAttempt;
+  private final MissingAttachments missingAttachments;
   private final Set<Integer> skippedIndexes;
   private final Set<Integer> consentedIndexes;
   private final Map<NodeId, NodeId> redirects = new TreeMap<>();
@@ -85,11 +86,13 @@ final class InboxRetry {
       Arguments request,
       TransactionRecord attempt,
       TransactionRecord firstAttempt,
+      MissingAttachments missingAttachments,
       long timestamp) {
     this.cluster = cluster;
     this.request = request;
     this.attempt = attempt;
     this.firstAttempt = firstAttempt;
+    this.missingAttachments = missingAttachments;
     this.timestamp = timestamp;
     skippedIndexes = parseIndexes("skip");
     consentedIndexes = parseIndexes("consent");
@@ -109,11 +112,13 @@ final class InboxRetry {
       Arguments request,
       TransactionRecord attempt,
       TransactionRecord firstAttempt,
+      MissingAttachments missingAttachments,
       ObjectNode reply) {
-    List<Verdict> verdicts = runAttempt(cluster, request, attempt, firstAttempt, reply);
+    List<Verdict> verdicts =
+        runAttempt(cluster, request, attempt, firstAttempt, missingAttachments, reply);
     // Only a commit finds the redirects of another store's work. The next attempt inherits them.
     return !verdicts.isEmpty() && verdicts.getFirst().getDependencyRedirectsCount() > 0
-        ? runAttempt(cluster, request, attempt, firstAttempt, reply)
+        ? runAttempt(cluster, request, attempt, firstAttempt, missingAttachments, reply)
         : verdicts;
   }
 
@@ -122,6 +127,7 @@ final class InboxRetry {
       Arguments request,
       TransactionRecord attempt,
       TransactionRecord firstAttempt,
+      MissingAttachments missingAttachments,
       ObjectNode reply) {
     Matcher base = LISTED_BASE.matcher(request.getText("base", ""));
     if (!base.matches() && !request.getOptionalList("consent").isEmpty()) {
@@ -132,9 +138,17 @@ final class InboxRetry {
         base.matches()
             ? cluster.checkPast(Timestamps.parse(base.group(1)))
             : cluster.getTimestamp(request, "base");
-    InboxRetry retry = new InboxRetry(cluster, request, attempt, firstAttempt, timestamp);
+    InboxRetry retry =
+        new InboxRetry(cluster, request, attempt, firstAttempt, missingAttachments, timestamp);
     if (!retry.queueRetries(reply, retry.consentedIndexes, request.hasValue("base"))) {
-      retry = new InboxRetry(cluster, request, attempt, firstAttempt, cluster.getLatestTimestamp());
+      retry =
+          new InboxRetry(
+              cluster,
+              request,
+              attempt,
+              firstAttempt,
+              missingAttachments,
+              cluster.getLatestTimestamp());
       retry.queueRetries(reply, Set.of(), /* isBaseRequested= */ false);
     }
     return request.getFlag("dryRun")
@@ -252,7 +266,8 @@ final class InboxRetry {
   }
 
   private List<RetryConflict> queueAttempt(TransactionRecord record, Amendments amendments) {
-    Replayer replayer = new Replayer(redirects, cluster.runtime().random());
+    Replayer replayer =
+        new Replayer(redirects, cluster.runtime().random(), missingAttachments::isAnyWrittenBy);
     dependentReplayer = replayer;
     return queue.addRetry(
         attempt.getTransaction(),
