@@ -14,7 +14,7 @@ A manifest's name counted as proof, no upload replaced an existing object, and a
 ## Fix
 
 Each confirmation reads and hashes the content. A damaged part counts as missing, and the next upload replaces it. Nothing is deleted for being unreadable. A directory store
-that has been a mount point is unavailable while it is none. A node that starts without the mount still cannot tell.
+that has been a mount point is unavailable while it is none. [A node that starts without the mount](start-without-mount.md) was fixed later.
 
 ## What failed
 

@@ -1,5 +1,7 @@
 package io.nomadtree.server.inspection;
 
+import io.nomadtree.server.proto.ArchiveState;
+import io.nomadtree.server.proto.ArchiveIdentity;
 import com.google.protobuf.ByteString;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.NomadtreeException;
@@ -177,6 +179,8 @@ public final class InspectionService {
               (transactions, _) ->
                   response.setAttachment(
                       AttachmentAttempts.readAttempt(transactions, request.getAttachment())));
+      case ARCHIVE_IDENTITY ->
+          leadership.confirm().thenApply(_ -> response.setArchiveIdentity(getArchiveIdentity()));
       case FIRST_ATTEMPTS ->
           readTransactions(
               (transactions, _) -> {
@@ -233,6 +237,15 @@ public final class InspectionService {
               new NomadtreeException(
                   ErrorCode.UNSUPPORTED_VERSION, "this node does not know the inspection request"));
     };
+  }
+
+  private ArchiveIdentity getArchiveIdentity() {
+    ArchiveState state = leadership.getState().getArchiveQueue().getState();
+    return ArchiveIdentity.newBuilder()
+        .setEpoch(leadership.getState().getEpochs().getCurrent())
+        .setClusterId(state.getClusterId())
+        .setArchiveId(state.getArchiveId())
+        .build();
   }
 
   private CompletableFuture<NodeChanges> leaseNextPage(NodeChanges history) {

@@ -1,5 +1,6 @@
 package io.nomadtree.server.node;
 
+import io.nomadtree.server.objectstore.MountGuard;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import io.nomadtree.server.archive.ArchiveSettings;
 import io.nomadtree.server.archive.ArchiveSettings.GatePolicy;
@@ -99,13 +100,13 @@ public record ArchiveConfiguration(
   }
 
   /** Call it after {@link #resolvePaths}. The caller closes the result's store. */
-  ArchiveSettings openSettings(Executor executor) throws IOException {
+  ArchiveSettings openSettings(Executor executor, MountGuard mountGuard) throws IOException {
     ObjectStoreLocation store = getStoreLocation();
     return new ArchiveSettings(
         location,
         store == null
             ? null
-            : store.openStore(ClusterKey.read(Objects.requireNonNull(keyFile)), executor),
+            : store.openStore(ClusterKey.read(Objects.requireNonNull(keyFile)), executor, mountGuard),
         maxQueueMegabytes == null
             ? ArchiveSettings.DEFAULT_MAX_QUEUE_BYTES
             : (long) maxQueueMegabytes << 20,

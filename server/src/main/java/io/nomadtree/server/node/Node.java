@@ -1,5 +1,11 @@
 package io.nomadtree.server.node;
 
+import java.util.concurrent.CompletableFuture;
+import io.nomadtree.core.NodeId;
+import io.nomadtree.server.proto.ShardRequest;
+import io.nomadtree.server.proto.InspectionRequest;
+import io.nomadtree.server.proto.ArchiveIdentity;
+import io.nomadtree.server.objectstore.MountGuard;
 import io.nomadtree.protocol.ClusterMap;
 import io.nomadtree.protocol.ClusterNode;
 import io.nomadtree.protocol.QueryRequest;
@@ -155,7 +161,13 @@ final class Node implements AutoCloseable {
                 tuning.computeStorageMemoryBytes(),
                 ShardKeys::isIdKey));
     shutdownSteps.add(environment);
-    ArchiveSettings archive = openArchive(environment);
+    ArchiveLocations archiveLocations =
+        closeAtShutdown(
+            new ArchiveLocations(
+                configuration.dataDirectory(),
+                nodeId,
+                configuration.archive() == null ? null : configuration.archive().getStoreLocation()));
+    ArchiveSettings archive = openArchive(environment, archiveLocations.getMountGuard());
     TcpTransport connections =
         closeAtShutdown(
             new TcpTransport(
@@ -208,7 +220,7 @@ final class Node implements AutoCloseable {
     SalvageService salvage =
         new SalvageService(nodeId, replication, service.getTopology(), environment.getBulkPool());
     AttachmentRoutes attachments =
-        new AttachmentRoutes(service, service.getReadServices(), openAttachmentStore());
+        new AttachmentRoutes(service, service.getReadServices(), openAttachmentStore(archiveLocations.getMountGuard()));
     ApiServer api =
         closeAtShutdown(
             new ApiServer(
@@ -271,6 +283,10 @@ final class Node implements AutoCloseable {
     api.listen(new InetSocketAddress(listenAddress, member.apiPort()), tls);
     shutdownSteps.add(() -> api.drainRequests(DRAIN_TIMEOUT));
     shutdownSteps.add(watches::close);
+    // A configuration that does not mention the archive does not end it.
+    if (configuration.archive() != null) {
+      archiveLocations.start(() -> readArchiveIdentity(service));
+    }
     if (certificates != null) {
       monitorCertificates(certificates, connections, api);
     }
@@ -302,12 +318,12 @@ final class Node implements AutoCloseable {
             });
   }
 
-  private ArchiveSettings openArchive(SystemEnvironment environment) throws IOException {
+  private ArchiveSettings openArchive(SystemEnvironment environment, MountGuard mountGuard) throws IOException {
     ArchiveConfiguration archive = configuration.archive();
     ArchiveSettings settings =
         archive == null
             ? ArchiveSettings.UNCONFIGURED
-            : archive.openSettings(environment.getBulkPool());
+            : archive.openSettings(environment.getBulkPool(), mountGuard);
     ObjectStore store = settings.store();
     if (store != null) {
       shutdownSteps.add(store);
@@ -315,11 +331,22 @@ final class Node implements AutoCloseable {
     return settings;
   }
 
+  private static CompletableFuture<ArchiveIdentity> readArchiveIdentity(NodeCore service) {
+    return service
+        .getReadServices()
+        .router()
+        .callOwner(
+            NodeId.ROOT.placementKey(),
+            ShardRequest.newBuilder()
+                .setInspection(InspectionRequest.newBuilder().setArchiveIdentity(true)))
+        .thenApply(response -> response.getInspection().getArchiveIdentity());
+  }
+
   /** It has threads of its own, so that no attachment delays the archive or a download. */
-  private @Nullable ObjectStore openAttachmentStore() throws IOException {
+  private @Nullable ObjectStore openAttachmentStore(MountGuard mountGuard) throws IOException {
     ArchiveConfiguration archive = configuration.archive();
     ObjectStore store =
-        archive == null ? null : archive.openSettings(Thread::startVirtualThread).store();
+        archive == null ? null : archive.openSettings(Thread::startVirtualThread, mountGuard).store();
     return store == null ? null : closeAtShutdown(store);
   }
 

@@ -27,7 +27,7 @@ import java.util.concurrent.CompletableFuture;
  *
  * <p>The top directory is never created, so a file system that is not mounted is unavailable, and
  * does not look like an empty store. The same holds for a symbolic link without a target, and for a
- * top directory that this instance has seen as a mount point, and that no longer is one.
+ * top directory whose mount the {@link MountGuard} misses.
  */
 public final class DirectoryObjectStore extends BlockingObjectStore {
   /** A concurrent delete can remove a write's temporary file, or its empty target directory. */
@@ -42,17 +42,17 @@ public final class DirectoryObjectStore extends BlockingObjectStore {
 
   private final Path root;
   private final DirectorySyncer syncer;
-  private volatile boolean hasBeenMountPoint;
+  private final MountGuard mountGuard;
 
   public DirectoryObjectStore(Path root) {
-    this(root, DurableFiles::syncDirectory);
+    this(root, new MountGuard(/* recordFile= */ null), DurableFiles::syncDirectory);
   }
 
-  DirectoryObjectStore(Path root, DirectorySyncer syncer) {
+  DirectoryObjectStore(Path root, MountGuard mountGuard, DirectorySyncer syncer) {
     super(root.toString());
     this.root = root.toAbsolutePath();
     this.syncer = syncer;
-    hasBeenMountPoint = isMountPoint(this.root);
+    this.mountGuard = mountGuard;
   }
 
   @Override
@@ -227,21 +227,7 @@ public final class DirectoryObjectStore extends BlockingObjectStore {
     if (!Files.isDirectory(root)) {
       throw new IOException("the directory does not exist");
     }
-    if (isMountPoint(root)) {
-      hasBeenMountPoint = true;
-    } else if (hasBeenMountPoint) {
-      throw new IOException("the directory's file system is no longer mounted");
-    }
-  }
-
-  /** Returns false also if the platform or the file system does not tell. */
-  private static boolean isMountPoint(Path directory) {
-    try {
-      return !Files.getAttribute(directory, "unix:dev")
-          .equals(Files.getAttribute(directory.resolve(".."), "unix:dev"));
-    } catch (IOException | UnsupportedOperationException e) {
-      return false;
-    }
+    mountGuard.checkMounted(root);
   }
 
   private static Path getParent(Path path) {

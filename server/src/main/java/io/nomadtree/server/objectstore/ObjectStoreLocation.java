@@ -1,5 +1,7 @@
 package io.nomadtree.server.objectstore;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
+import io.nomadtree.server.runtime.DurableFiles;
 import io.nomadtree.server.auth.ClusterKey;
 import java.io.IOException;
 import java.net.URI;
@@ -51,20 +53,30 @@ public record ObjectStoreLocation(
     return new ObjectStoreLocation(directory.toString(), null, null, null);
   }
 
+  @JsonIgnore
   public boolean isS3() {
     return location.startsWith(S3_SCHEME);
   }
 
   /** Sends no request. {@code executor} encrypts and decrypts with {@code key}. */
   public ObjectStore openStore(ClusterKey key, Executor executor) throws IOException {
-    ObjectStore store =
-        s3Endpoint != null && s3CredentialsFile != null
-            ? new S3ObjectStore(
-                location.substring(S3_SCHEME.length()),
-                s3Endpoint,
-                Objects.requireNonNullElse(s3Region, DEFAULT_REGION),
-                S3Credentials.read(s3CredentialsFile))
-            : new DirectoryObjectStore(Path.of(location));
-    return new EncryptedObjectStore(store, key, executor);
+    return openStore(key, executor, new MountGuard(/* recordFile= */ null));
+  }
+
+  /** As {@link #openStore(ClusterKey, Executor)}. {@code mountGuard} applies to a directory. */
+  public ObjectStore openStore(ClusterKey key, Executor executor, MountGuard mountGuard)
+      throws IOException {
+    return new EncryptedObjectStore(openUnencrypted(mountGuard), key, executor);
+  }
+
+  /** Opens the objects as they are stored. It sends no request. */
+  public ObjectStore openUnencrypted(MountGuard mountGuard) throws IOException {
+    return s3Endpoint != null && s3CredentialsFile != null
+        ? new S3ObjectStore(
+            location.substring(S3_SCHEME.length()),
+            s3Endpoint,
+            Objects.requireNonNullElse(s3Region, DEFAULT_REGION),
+            S3Credentials.read(s3CredentialsFile))
+        : new DirectoryObjectStore(Path.of(location), mountGuard, DurableFiles::syncDirectory);
   }
 }

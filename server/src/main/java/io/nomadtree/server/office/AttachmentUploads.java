@@ -1,5 +1,11 @@
 package io.nomadtree.server.office;
 
+import io.nomadtree.server.rpc.Futures;
+import io.nomadtree.server.archive.Manifests;
+import io.nomadtree.server.objectstore.ObjectStores;
+import io.nomadtree.server.rpc.ClusterVersion;
+import io.nomadtree.server.proto.InspectionRequest;
+import io.nomadtree.server.proto.ArchiveIdentity;
 import static io.nomadtree.server.office.ClusterAccess.await;
 
 import com.google.protobuf.ByteString;
@@ -62,9 +68,37 @@ final class AttachmentUploads {
     if (!work.usesValue() || isErased(upload)) {
       return createReply(Status.UNUSED).build();
     }
+    checkStore(upload);
     UploadAttachmentResponse.Builder reply =
         storeContent(upload, request.getOffset(), request.getContent());
+    if (reply.getStatus() == Status.STORED) {
+      checkStore(upload);
+    }
     return (deleteIfErased(upload) ? createReply(Status.UNUSED) : reply).build();
+  }
+
+  /**
+   * Throws unless the store is the archive of the transaction's home shard. A node that has never
+   * had the archive's mount, or that has another location, writes elsewhere without an error.
+   */
+  private void checkStore(Upload upload) {
+    if (!upload.cluster.getClusterVersion().isActive(ClusterVersion.RELEASE_0_5)) {
+      return;
+    }
+    ArchiveIdentity expected =
+        upload
+            .cluster
+            .getCalls()
+            .callOwner(
+                upload.transaction.getHomeKey(),
+                InspectionRequest.newBuilder().setArchiveIdentity(true))
+            .getArchiveIdentity();
+    if (await(ObjectStores.ignoreDamage(Manifests.readHeader(store.objects(), expected.getEpoch())))
+        .filter(header -> header.getArchiveId() == expected.getArchiveId())
+        .isEmpty()) {
+      throw Futures.createUnavailable(
+          "the cluster does not archive to this node's archive.location; check its mount");
+    }
   }
 
   /** Stores an object of a backup, unless its attachment has been erased since. */

@@ -1,5 +1,7 @@
 package io.nomadtree.server.restore;
 
+import io.nomadtree.server.archive.MoveMarkers;
+import java.util.Optional;
 import com.google.protobuf.ByteString;
 import io.nomadtree.server.archive.ArchiveFormat;
 import io.nomadtree.server.archive.ArchiveNames;
@@ -38,6 +40,16 @@ public record ArchiveReader(
     String name = ArchiveNames.getSegmentName(epoch, shardId, position);
     return ObjectStores.getRequiredObject(store, name)
         .thenApply(content -> ArchiveFormat.decodeSegment(name, content));
+  }
+
+  /** Returns a phrase if the cluster of {@code epoch} has gone on without this archive. */
+  Optional<String> findMove(int epoch) {
+    return awaiter.await(MoveMarkers.listMarkers(store, epoch)).stream()
+        .findFirst()
+        .map(
+            marker ->
+                "the cluster has moved its archive or turned it off, as object %s shows, so this location lacks its later commits, revocations and erasures"
+                    .formatted(marker));
   }
 
   void warn(String message) {

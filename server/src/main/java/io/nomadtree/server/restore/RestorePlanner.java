@@ -119,6 +119,8 @@ final class RestorePlanner {
 
     ArchivedEpoch newest = epochs.getLast();
     ArchiveManifest last = newest.getLastManifest();
+    Optional<String> move = reader.findMove(newest.getEpoch());
+    move.ifPresent(losses::add);
     Optional<TokenEndingList> access = newest.readAccess(losses);
     List<ErasureDocument> erasures = readErasures(last, losses);
     if (!losses.isEmpty() && !request.acceptsLoss()) {
@@ -133,7 +135,7 @@ final class RestorePlanner {
         access,
         erasures,
         Math.max(Math.max(last.getTimestamp(), last.getCeiling()), tail.getHighestTimestamp()),
-        cut.timestamp() == last.getTimestamp() && newest.getDamageAtEnd().isEmpty(),
+        cut.timestamp() == last.getTimestamp() && newest.getDamageAtEnd().isEmpty() && move.isEmpty(),
         losses);
   }
 

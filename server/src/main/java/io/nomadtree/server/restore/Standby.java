@@ -96,6 +96,11 @@ public final class Standby {
       runNextStep(last, /* isLast= */ false);
     } else {
       checkContinuity(last);
+      // The refusal is not stored, because the cluster can return before it has archived elsewhere.
+      Optional<String> move = reader.findMove(followedEpoch);
+      if (move.isPresent()) {
+        throw createUnusable(move.get());
+      }
     }
     return true;
   }

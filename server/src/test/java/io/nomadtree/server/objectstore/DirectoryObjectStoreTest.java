@@ -29,6 +29,7 @@ class DirectoryObjectStoreTest extends ObjectStoreContract {
   void isUnavailableWhileItsMountIsGone(@TempDir Path mountPoint) throws Exception {
     assumeTrue(runCommand("mount", "-t", "tmpfs", "tmpfs", mountPoint.toString()), "needs root");
     try (ObjectStore mounted = new DirectoryObjectStore(mountPoint)) {
+      assertThat(mounted.listDirectory("").join()).isEmpty();
       assertThat(runCommand("umount", mountPoint.toString())).isTrue();
 
       assertThatThrownBy(mounted.putObject("a", FIRST)::join)
@@ -156,7 +157,7 @@ class DirectoryObjectStoreTest extends ObjectStoreContract {
     store.putObject("a/b/1", FIRST).join();
     store.putObject("a/c/1", FIRST).join();
     List<Path> syncedPaths = new CopyOnWriteArrayList<>();
-    try (ObjectStore recording = new DirectoryObjectStore(directory, syncedPaths::add)) {
+    try (ObjectStore recording = new DirectoryObjectStore(directory, new MountGuard(/* recordFile= */ null), syncedPaths::add)) {
       recording.syncObject("a/b/1").join();
       assertThat(syncedPaths)
           .containsExactly(directory.resolve("a/b"), directory.resolve("a"), directory);

@@ -1,5 +1,8 @@
 package io.nomadtree.simulator.deterministic;
 
+import io.nomadtree.server.proto.ArchiveIdentity;
+import io.nomadtree.server.archive.MoveMarkers;
+import io.nomadtree.server.archive.Manifests;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -198,6 +201,27 @@ final class StandbyScriptTest extends ArchiveRestoreTestBase {
     target.store.getObjects().put(ArchiveFormat.getName(seal), ArchiveFormat.encodeManifest(seal));
 
     assertThatThrownBy(target.operator::promoteStandby).hasMessageContaining("another cluster");
+  }
+
+  @Test
+  void refusesTheFormerLocationOfAMovedArchive() {
+    commitAndArchive(reps.getFirst());
+    Target target = createTarget();
+    target.operator.openStandby();
+    long clusterId = simulation.await(Manifests.readHeader(store.connect(), 1), 1000).getClusterId();
+    ArchiveIdentity.Builder identity = ArchiveIdentity.newBuilder().setEpoch(1);
+    Map<String, ByteString> objects = target.store.getObjects();
+    objects.put(MoveMarkers.getName(identity.setClusterId(clusterId + 1).build(), 1), ByteString.EMPTY);
+    assertThat(target.operator.openStandby().advance()).isTrue();
+    objects.put(MoveMarkers.getName(identity.setClusterId(clusterId).build(), 1), ByteString.EMPTY);
+    int objectCount = objects.size();
+
+    assertThatThrownBy(() -> target.operator.openStandby().advance())
+        .hasMessageContaining("has moved its archive");
+    assertThatThrownBy(target.operator::promoteStandby)
+        .hasMessageContainingAll("has moved its archive", "--accept-loss");
+
+    assertThat(objects).hasSize(objectCount);
   }
 
   @Test
