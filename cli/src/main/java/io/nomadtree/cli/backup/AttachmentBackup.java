@@ -18,12 +18,18 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import picocli.CommandLine;
 
 /**
- * The attachments' part in a backup or restore. A damaged attachment gets a warning, and stops
- * neither the others nor the tree.
+ * The attachments' part in a backup or restore. A damaged attachment is reported, and stops none of
+ * the others.
+ *
+ * @param acceptsLoss whether a damaged attachment is a line {@code Lost:}, instead of an error
  */
-record AttachmentBackup(CommandLine command) {
+record AttachmentBackup(CommandLine command, boolean acceptsLoss) {
   private static final Duration HEADER_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
+
+  AttachmentBackup(CommandLine command) {
+    this(command, /* acceptsLoss= */ false);
+  }
 
   /** Returns a phrase for each part of the attachments that it could not copy. */
   List<String> backUp(ObjectStore source, Path directory) {
@@ -44,20 +50,35 @@ record AttachmentBackup(CommandLine command) {
   void verify(ObjectStore source) throws IOException {
     AttachmentCopier copier = createCopier();
     printCount("Verified", copier.verifyAll(source));
-    checkIntact(copier);
+    checkIntact(copier, "; --accept-loss goes on without them");
+  }
+
+  /**
+   * Call it before anything irreversible. Returns false if it has left the check to {@link
+   * #restore}, because no result would stop the restore.
+   */
+  boolean verifyUnlessLossIsAccepted(ObjectStore source) throws IOException {
+    if (!acceptsLoss) {
+      verify(source);
+    }
+    return !acceptsLoss;
   }
 
   /** Throws if any attachment is damaged, after it has copied the others. */
   long copy(ObjectStore source, ClusterConnection cluster) throws IOException {
     AttachmentCopier copier = createCopier();
     long count = copier.copyAll(source, new ClusterObjects(cluster));
-    checkIntact(copier);
+    checkIntact(copier, "");
     return count;
   }
 
   /** Call it once the cluster serves, so that devices do not wait for the copy. */
   void restore(
-      ObjectStore source, ObjectStoreLocation location, ClusterConnection cluster, int epoch)
+      ObjectStore source,
+      ObjectStoreLocation location,
+      ClusterConnection cluster,
+      int epoch,
+      boolean isVerified)
       throws IOException, InterruptedException {
     if (Awaiter.BLOCKING.await(source.listDirectory(UploadName.DIRECTORY)).isEmpty()) {
       return;
@@ -78,6 +99,12 @@ record AttachmentBackup(CommandLine command) {
       } catch (NomadtreeException e) {
         throw new IOException("the cluster serves, but lacks attachments: " + e.getMessage(), e);
       }
+    } else if (!isVerified) {
+      command.getOut().println("The cluster serves. Checking the attachments.");
+      command.getOut().flush();
+      AttachmentCopier copier = createCopier();
+      printCount("Verified", copier.verifyAll(source));
+      checkIntact(copier, "; the cluster serves without them");
     }
   }
 
@@ -98,12 +125,14 @@ record AttachmentBackup(CommandLine command) {
 
   private AttachmentCopier createCopier() {
     return new AttachmentCopier(
-        damage -> command.getErr().println("warning: " + damage.getMessage()));
+        acceptsLoss
+            ? damage -> command.getOut().println("Lost: " + damage.getMessage() + ".")
+            : damage -> command.getErr().println("warning: " + damage.getMessage()));
   }
 
-  private static void checkIntact(AttachmentCopier copier) throws IOException {
-    if (copier.getDamagedCount() > 0) {
-      throw new IOException("damaged attachments: " + copier.getDamagedCount());
+  private void checkIntact(AttachmentCopier copier, String hint) throws IOException {
+    if (copier.getDamagedCount() > 0 && !acceptsLoss) {
+      throw new IOException("damaged attachments: " + copier.getDamagedCount() + hint);
     }
   }
 

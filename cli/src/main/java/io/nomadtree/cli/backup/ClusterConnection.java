@@ -6,9 +6,12 @@ import io.nomadtree.client.ServerClient;
 import io.nomadtree.client.connection.ClientOptions;
 import io.nomadtree.core.Timeline;
 import io.nomadtree.protocol.ReadRequest;
+import io.nomadtree.server.auth.TokenIdentity;
 import io.nomadtree.server.backup.BackupClient;
 import io.nomadtree.server.proto.BackupRequest;
 import io.nomadtree.server.proto.BackupResponse;
+import io.nomadtree.server.restore.Awaiter;
+import io.nomadtree.server.restore.BackupLoader;
 import io.nomadtree.server.rpc.KeyRange;
 import java.io.IOException;
 import java.time.Duration;
@@ -36,6 +39,11 @@ final class ClusterConnection implements AutoCloseable {
         request ->
             CompletableFuture.supplyAsync(
                 () -> createServer().send("/v1/backup", request, BackupResponse.parser()), pool));
+  }
+
+  BackupLoader createLoader() {
+    return new BackupLoader(
+        createClient(), Awaiter.BLOCKING, TokenIdentity.parse(options.tokens().get()));
   }
 
   Executor getExecutor() {

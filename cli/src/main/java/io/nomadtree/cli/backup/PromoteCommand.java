@@ -21,7 +21,7 @@ public final class PromoteCommand extends StandbyCommandBase {
   @Override
   void run(ArchiveReader reader, ObjectStoreLocation location, ClusterConnection cluster)
       throws IOException, InterruptedException {
-    BackupLoader loader = createLoader(cluster);
+    BackupLoader loader = cluster.createLoader();
     RestorePlan plan = openStandby(reader, loader).promote(loss.acceptsLoss());
     printLine("Loaded the archive up to timestamp " + plan.cut().formatTimestamp());
     Epochs epochs = new TailOptions(spec).finishRestore(loader, reader, plan);
@@ -30,7 +30,8 @@ public final class PromoteCommand extends StandbyCommandBase {
     printLine(
         "Promoted as epoch %d. Devices resend their later work when they sync."
             .formatted(epochs.getCurrent()));
-    new AttachmentBackup(spec.commandLine())
-        .restore(reader.store(), location, cluster, epochs.getCurrent());
+    // A promotion must be quick, so the attachments are read only once the cluster serves.
+    new AttachmentBackup(spec.commandLine(), loss.acceptsLoss())
+        .restore(reader.store(), location, cluster, epochs.getCurrent(), /* isVerified= */ false);
   }
 }

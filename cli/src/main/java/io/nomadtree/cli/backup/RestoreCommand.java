@@ -108,9 +108,9 @@ public final class RestoreCommand implements Callable<Integer> {
       if (isVerifyOnly) {
         RestorePlan plan = ArchiveRestore.verifyArchive(reader, request);
         tailOptions.checkTail(reader, plan);
-        printPlan(plan);
+        printPlan(reader, plan, replaysTail);
         loss.printLosses(plan.losses());
-        new AttachmentBackup(spec.commandLine()).verify(store);
+        createAttachmentBackup().verify(store);
         return;
       }
       try (ClusterConnection cluster = new ClusterConnection(connection, parallelism)) {
@@ -118,8 +118,9 @@ public final class RestoreCommand implements Callable<Integer> {
         ArchiveRestore restore = new ArchiveRestore(reader, loader, request);
         RestorePlan checked = restore.planRestore(new SecureRandom());
         tailOptions.checkTail(reader, checked);
+        boolean isVerified = createAttachmentBackup().verifyUnlessLossIsAccepted(store);
         RestorePlan plan = isTest ? checked : restore.sealArchive(checked);
-        printPlan(plan);
+        printPlan(reader, plan, replaysTail);
         restore.loadCut(plan, ArchiveRestore.DEFAULT_PAGE_BYTES);
         Epochs epochs = tailOptions.finishRestore(loader, reader, plan);
         loss.printLosses(plan.losses());
@@ -131,8 +132,7 @@ public final class RestoreCommand implements Callable<Integer> {
                   ? "The rules and feed acknowledgements are those of the cut."
                   : "No device holds the rules, imports and JSON transactions since the cut.");
         }
-        new AttachmentBackup(spec.commandLine())
-            .restore(store, location, cluster, epochs.getCurrent());
+        createAttachmentBackup().restore(store, location, cluster, epochs.getCurrent(), isVerified);
       }
     }
   }
@@ -160,9 +160,10 @@ public final class RestoreCommand implements Callable<Integer> {
       printLine("Verified " + manifest.formatSummary());
       loss.printLosses(losses);
       if (isVerifyOnly) {
-        new AttachmentBackup(spec.commandLine()).verify(objects);
+        createAttachmentBackup().verify(objects);
         return;
       }
+      boolean isVerified = createAttachmentBackup().verifyUnlessLossIsAccepted(objects);
       try (ClusterConnection cluster = new ClusterConnection(connection, parallelism)) {
         BackupLoader loader = createLoader(cluster);
         loader.requireClusterVersion(manifest.findClusterVersion());
@@ -187,15 +188,23 @@ public final class RestoreCommand implements Callable<Integer> {
           printLine(
               "Without --erasures, the values that were erased since the backup are back. Repeat those erasures.");
         }
-        new AttachmentBackup(spec.commandLine())
+        createAttachmentBackup()
             .restore(
-                objects, ObjectStoreLocation.ofDirectory(directory), cluster, epochs.getCurrent());
+                objects,
+                ObjectStoreLocation.ofDirectory(directory),
+                cluster,
+                epochs.getCurrent(),
+                isVerified);
       }
     }
   }
 
+  private AttachmentBackup createAttachmentBackup() {
+    return new AttachmentBackup(spec.commandLine(), loss.acceptsLoss());
+  }
+
   private BackupLoader createLoader(ClusterConnection cluster) throws IOException {
-    BackupLoader loader = new BackupLoader(cluster.createClient(), Awaiter.BLOCKING);
+    BackupLoader loader = cluster.createLoader();
     if (erasuresFile != null) {
       ErasuresCommand.readExport(erasuresFile).forEach(loader::addErasure);
     }
@@ -229,11 +238,15 @@ public final class RestoreCommand implements Callable<Integer> {
     }
   }
 
-  private void printPlan(RestorePlan plan) {
+  private void printPlan(ArchiveReader reader, RestorePlan plan, boolean replaysTail) {
     printLine(
         "Verified the archive up to timestamp %s: %d pages of a base backup, %d segments"
             .formatted(
                 plan.cut().formatTimestamp(), plan.base().getPageIdsCount(), plan.countSegments()));
+    if (!replaysTail) {
+      ArchiveRestore.describeTail(reader, plan)
+          .ifPresent(tail -> printLine("Left out: " + tail + "."));
+    }
   }
 
   private void printEpoch(Epochs epochs) {

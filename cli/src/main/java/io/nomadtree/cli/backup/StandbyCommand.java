@@ -22,7 +22,7 @@ public final class StandbyCommand extends StandbyCommandBase {
       throws InterruptedException {
     while (true) {
       try {
-        follow(openStandby(reader, createLoader(cluster)));
+        follow(openStandby(reader, cluster.createLoader()));
         printLine("A promotion has sealed the archive.");
         return;
       } catch (NomadtreeException e) {

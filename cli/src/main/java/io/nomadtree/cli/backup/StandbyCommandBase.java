@@ -5,7 +5,6 @@ import io.nomadtree.server.objectstore.ObjectStore;
 import io.nomadtree.server.objectstore.ObjectStoreLocation;
 import io.nomadtree.server.restore.ArchiveReader;
 import io.nomadtree.server.restore.ArchiveRestore;
-import io.nomadtree.server.restore.Awaiter;
 import io.nomadtree.server.restore.BackupLoader;
 import io.nomadtree.server.restore.Standby;
 import io.nomadtree.server.runtime.NativeLibraries;
@@ -45,10 +44,6 @@ abstract class StandbyCommandBase implements Callable<Integer> {
     }
 
     return ExitCode.OK;
-  }
-
-  static BackupLoader createLoader(ClusterConnection cluster) {
-    return new BackupLoader(cluster.createClient(), Awaiter.BLOCKING);
   }
 
   static Standby openStandby(ArchiveReader reader, BackupLoader loader) {

@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.nomadtree.integration.commands.CommandResult;
-import io.nomadtree.server.cluster.ClusterOrigin;
 import io.nomadtree.server.archive.ArchiveNames;
+import io.nomadtree.server.cluster.ClusterOrigin;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

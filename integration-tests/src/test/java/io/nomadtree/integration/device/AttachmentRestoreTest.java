@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.nomadtree.integration.commands.CommandResult;
+import io.nomadtree.integration.faults.Conditions;
 import io.nomadtree.server.cluster.ClusterOrigin;
 import io.nomadtree.server.json.Json;
 import io.nomadtree.server.objectstore.ObjectStoreLocation;
@@ -89,6 +90,34 @@ class AttachmentRestoreTest extends RestoreTestBase {
   }
 
   @Test
+  void findsADamagedAttachmentBeforeTheSeal() throws Exception {
+    startCluster(createLayout(1, 1), ClusterOrigin.EMPTY);
+    runCommand(
+        "attachments",
+        "put",
+        "/",
+        "photo",
+        Files.writeString(directory.resolve("photo"), "small photo"));
+    Path archive = clusterDirectory.resolve("archive");
+    Conditions.waitUntil(
+        "a complete archive",
+        () ->
+            CommandResult.runCommand(
+                        "restore", archive, "--verify-only", "--cluster", clusterDirectory)
+                    .exitCode()
+                == 0);
+    replaceCluster(createLayout(1, 1));
+    List<Path> files = listFiles(archive);
+    Files.writeString(listFiles(archive.resolve("attachments")).getFirst(), "damaged");
+
+    assertThat(runRestore(archive).errorOutput()).contains("damaged attachments: 1; --accept-loss");
+
+    assertThat(listFiles(archive)).isEqualTo(files);
+    assertThat(runCommand("restore", archive, "--accept-loss"))
+        .contains("Lost: object attachments/");
+  }
+
+  @Test
   void copiesToAnotherStoreWithTheSameLocation() throws Exception {
     try (S3Server former = new S3Server(Files.createDirectory(directory.resolve("former")));
         S3Server other = new S3Server(Files.createDirectory(directory.resolve("other")))) {
@@ -122,6 +151,12 @@ class AttachmentRestoreTest extends RestoreTestBase {
         .assertFailure(1, "this node has no archive");
 
     assertThat(runCommand("tree", "/")).doesNotContain("photo");
+  }
+
+  private static List<Path> listFiles(Path root) throws IOException {
+    try (Stream<Path> paths = Files.walk(root)) {
+      return paths.filter(Files::isRegularFile).sorted().toList();
+    }
   }
 
   private static String formatLine(String field) {

@@ -53,7 +53,9 @@ public final class MoveMarkers {
     return ObjectStores.ignoreDamage(Manifests.readHeader(store, epoch))
         .thenApply(
             header ->
-                header.map(found -> getPrefix(epoch, found.getClusterId())).orElse(getPrefix(epoch)));
+                header
+                    .map(found -> getPrefix(epoch, found.getClusterId()))
+                    .orElse(getPrefix(epoch)));
   }
 
   private static String getPrefix(int epoch, long clusterId) {

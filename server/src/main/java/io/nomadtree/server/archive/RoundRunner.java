@@ -45,6 +45,9 @@ final class RoundRunner {
   /** How often an idle cluster looks for the seal. */
   static final long CHECK_INTERVAL_MILLIS = 10_000;
 
+  /** How often the store's newest base and its erasures are listed, beside the rounds. */
+  private static final long INVENTORY_INTERVAL_MILLIS = 60_000;
+
   private record Waiter(ArchiveWait request, CompletableFuture<ArchiveResponse> response) {}
 
   private final Leadership leadership;
@@ -126,6 +129,34 @@ final class RoundRunner {
   /** Runs the first round, which also compares all shards with the last manifest. */
   void start() {
     runStep();
+    scheduleInventory();
+  }
+
+  private void scheduleInventory() {
+    leadership.schedule(
+        () ->
+            Futures.onComplete(
+                compareInventory(), leadership, _ -> scheduleInventory(), _ -> scheduleInventory()),
+        INVENTORY_INTERVAL_MILLIS);
+  }
+
+  /**
+   * Finds objects that were deleted from an otherwise unchanged store. A long listing delays no
+   * round, and so can be outdated: only the round that it requests records the base.
+   */
+  private CompletableFuture<?> compareInventory() {
+    if (!isConnected) {
+      return CompletableFuture.completedFuture(null);
+    }
+    return inventory
+        .ensureErasures(/* listsStore= */ true)
+        .thenComposeAsync(_ -> inventory.findBaseCompleteAfter(), leadership)
+        .thenComposeAsync(
+            found ->
+                found.equals(baseCompleteAfter) || !isConnected
+                    ? CompletableFuture.<ArchiveManifest>completedFuture(null)
+                    : runUrgentRound(),
+            leadership);
   }
 
   private void scheduleStep() {

@@ -78,12 +78,21 @@ public final class AttachmentCopier {
     }
   }
 
+  /** Returns false if an erasure has deleted the upload meanwhile. */
   private static boolean verifyUpload(AttachmentStore store, UploadName name) {
     AttachmentStore.Stored stored = store.findStored(name);
-    if (stored != null) {
-      store.verifyContent(stored);
+    if (stored == null) {
+      return false;
     }
-    return stored != null;
+    try {
+      store.verifyContent(stored);
+      return true;
+    } catch (DamagedObjectException e) {
+      if (store.findStored(name) == null) {
+        return false;
+      }
+      throw e;
+    }
   }
 
   /** Returns false if an erasure has deleted the upload meanwhile. */

@@ -39,6 +39,11 @@ public final class EndedTokens {
       TokenEndingSet endings,
       Set<String> revokedSubjects) {
 
+    static Copy createEmpty() {
+      return new Copy(
+          Long.MIN_VALUE, TokenEndingList.getDefaultInstance(), new TokenEndingSet(), Set.of());
+    }
+
     /** Keeps the known endings, also if the answering shard lacks them. */
     Copy withList(long newRequestMillis, TokenEndingList received) {
       if (received.getDigest() == list.getDigest()) {
@@ -64,9 +69,7 @@ public final class EndedTokens {
   private final LongFunction<CompletableFuture<TokenEndingList>> source;
   private final LongSupplier monotonicMillis;
   private final long startMillis;
-  private volatile Copy copy =
-      new Copy(
-          Long.MIN_VALUE, TokenEndingList.getDefaultInstance(), new TokenEndingSet(), Set.of());
+  private volatile Copy copy = Copy.createEmpty();
   private @Nullable Refresh lastRefresh;
 
   /** {@code source} takes the digest of the known list, and answers with a linearizable read. */
@@ -125,13 +128,19 @@ public final class EndedTokens {
     } else if (known.requestMillis <= nowMillis - LEASE_MILLIS / 2) {
       var _ = startRefresh(nowMillis);
     }
-    return usable.thenAccept(
-        current -> {
-          checkEndings(token, current);
-          if (use != TokenUse.SYNC && current.revokedSubjects.contains(token.subject())) {
-            throw createRevokedError(token.subject());
-          }
-        });
+    return usable.thenAccept(current -> checkCopy(token, use, current));
+  }
+
+  /** Throws what a node with {@code list} answers to a request with {@code token}. */
+  public static void checkAccepted(TokenIdentity token, TokenEndingList list) {
+    checkCopy(token, TokenUse.DEFAULT, Copy.createEmpty().withList(0, list));
+  }
+
+  private static void checkCopy(TokenIdentity token, TokenUse use, Copy current) {
+    checkEndings(token, current);
+    if (use != TokenUse.SYNC && current.revokedSubjects.contains(token.subject())) {
+      throw createRevokedError(token.subject());
+    }
   }
 
   private synchronized CompletableFuture<Copy> startRefresh(long nowMillis) {

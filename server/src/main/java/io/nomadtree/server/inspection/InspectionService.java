@@ -1,7 +1,5 @@
 package io.nomadtree.server.inspection;
 
-import io.nomadtree.server.proto.ArchiveState;
-import io.nomadtree.server.proto.ArchiveIdentity;
 import com.google.protobuf.ByteString;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.NomadtreeException;
@@ -11,6 +9,8 @@ import io.nomadtree.server.commit.VerdictFence;
 import io.nomadtree.server.download.ScanService;
 import io.nomadtree.server.migration.LegacyTransactionIds;
 import io.nomadtree.server.migration.RetryLinkMigration;
+import io.nomadtree.server.proto.ArchiveIdentity;
+import io.nomadtree.server.proto.ArchiveState;
 import io.nomadtree.server.proto.ChildQuery;
 import io.nomadtree.server.proto.ComparisonQuery;
 import io.nomadtree.server.proto.DeviceQuery;

@@ -1,10 +1,10 @@
 package io.nomadtree.server.node;
 
-import io.nomadtree.server.objectstore.MountGuard;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import io.nomadtree.server.archive.ArchiveSettings;
 import io.nomadtree.server.archive.ArchiveSettings.GatePolicy;
 import io.nomadtree.server.auth.ClusterKey;
+import io.nomadtree.server.objectstore.MountGuard;
 import io.nomadtree.server.objectstore.ObjectStoreLocation;
 import java.io.IOException;
 import java.net.URI;
@@ -106,7 +106,8 @@ public record ArchiveConfiguration(
         location,
         store == null
             ? null
-            : store.openStore(ClusterKey.read(Objects.requireNonNull(keyFile)), executor, mountGuard),
+            : store.openStore(
+                ClusterKey.read(Objects.requireNonNull(keyFile)), executor, mountGuard),
         maxQueueMegabytes == null
             ? ArchiveSettings.DEFAULT_MAX_QUEUE_BYTES
             : (long) maxQueueMegabytes << 20,

@@ -1,6 +1,5 @@
 package io.nomadtree.server.node;
 
-import java.util.Arrays;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.nomadtree.core.Hashes;
@@ -14,6 +13,7 @@ import io.nomadtree.server.runtime.JsonFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

@@ -1,11 +1,6 @@
 package io.nomadtree.server.node;
 
-import java.util.concurrent.CompletableFuture;
 import io.nomadtree.core.NodeId;
-import io.nomadtree.server.proto.ShardRequest;
-import io.nomadtree.server.proto.InspectionRequest;
-import io.nomadtree.server.proto.ArchiveIdentity;
-import io.nomadtree.server.objectstore.MountGuard;
 import io.nomadtree.protocol.ClusterMap;
 import io.nomadtree.protocol.ClusterNode;
 import io.nomadtree.protocol.QueryRequest;
@@ -25,10 +20,14 @@ import io.nomadtree.server.live.WatchService;
 import io.nomadtree.server.network.CertificateMonitor;
 import io.nomadtree.server.network.TcpTransport;
 import io.nomadtree.server.network.TlsFiles;
+import io.nomadtree.server.objectstore.MountGuard;
 import io.nomadtree.server.objectstore.ObjectStore;
 import io.nomadtree.server.office.AttachmentRoutes;
 import io.nomadtree.server.office.BackOffice;
 import io.nomadtree.server.office.OfficeRuntime;
+import io.nomadtree.server.proto.ArchiveIdentity;
+import io.nomadtree.server.proto.InspectionRequest;
+import io.nomadtree.server.proto.ShardRequest;
 import io.nomadtree.server.recovery.SalvageService;
 import io.nomadtree.server.relay.RelayTransport;
 import io.nomadtree.server.replication.RaftReplication;
@@ -49,6 +48,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -166,7 +166,9 @@ final class Node implements AutoCloseable {
             new ArchiveLocations(
                 configuration.dataDirectory(),
                 nodeId,
-                configuration.archive() == null ? null : configuration.archive().getStoreLocation()));
+                configuration.archive() == null
+                    ? null
+                    : configuration.archive().getStoreLocation()));
     ArchiveSettings archive = openArchive(environment, archiveLocations.getMountGuard());
     TcpTransport connections =
         closeAtShutdown(
@@ -220,7 +222,10 @@ final class Node implements AutoCloseable {
     SalvageService salvage =
         new SalvageService(nodeId, replication, service.getTopology(), environment.getBulkPool());
     AttachmentRoutes attachments =
-        new AttachmentRoutes(service, service.getReadServices(), openAttachmentStore(archiveLocations.getMountGuard()));
+        new AttachmentRoutes(
+            service,
+            service.getReadServices(),
+            openAttachmentStore(archiveLocations.getMountGuard()));
     ApiServer api =
         closeAtShutdown(
             new ApiServer(
@@ -318,7 +323,8 @@ final class Node implements AutoCloseable {
             });
   }
 
-  private ArchiveSettings openArchive(SystemEnvironment environment, MountGuard mountGuard) throws IOException {
+  private ArchiveSettings openArchive(SystemEnvironment environment, MountGuard mountGuard)
+      throws IOException {
     ArchiveConfiguration archive = configuration.archive();
     ArchiveSettings settings =
         archive == null
@@ -346,7 +352,9 @@ final class Node implements AutoCloseable {
   private @Nullable ObjectStore openAttachmentStore(MountGuard mountGuard) throws IOException {
     ArchiveConfiguration archive = configuration.archive();
     ObjectStore store =
-        archive == null ? null : archive.openSettings(Thread::startVirtualThread, mountGuard).store();
+        archive == null
+            ? null
+            : archive.openSettings(Thread::startVirtualThread, mountGuard).store();
     return store == null ? null : closeAtShutdown(store);
   }
 

@@ -1,8 +1,8 @@
 package io.nomadtree.server.objectstore;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
-import io.nomadtree.server.runtime.DurableFiles;
 import io.nomadtree.server.auth.ClusterKey;
+import io.nomadtree.server.runtime.DurableFiles;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;

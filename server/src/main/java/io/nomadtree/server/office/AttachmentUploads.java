@@ -1,11 +1,5 @@
 package io.nomadtree.server.office;
 
-import io.nomadtree.server.rpc.Futures;
-import io.nomadtree.server.archive.Manifests;
-import io.nomadtree.server.objectstore.ObjectStores;
-import io.nomadtree.server.rpc.ClusterVersion;
-import io.nomadtree.server.proto.InspectionRequest;
-import io.nomadtree.server.proto.ArchiveIdentity;
 import static io.nomadtree.server.office.ClusterAccess.await;
 
 import com.google.protobuf.ByteString;
@@ -18,11 +12,17 @@ import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.protocol.UploadAttachmentRequest;
 import io.nomadtree.protocol.UploadAttachmentResponse;
 import io.nomadtree.protocol.UploadAttachmentResponse.Status;
+import io.nomadtree.server.archive.Manifests;
 import io.nomadtree.server.attachment.AttachmentStore;
 import io.nomadtree.server.attachment.AttachmentWork;
 import io.nomadtree.server.attachment.UploadName;
 import io.nomadtree.server.json.Arguments;
+import io.nomadtree.server.objectstore.ObjectStores;
+import io.nomadtree.server.proto.ArchiveIdentity;
 import io.nomadtree.server.proto.AttachmentManifest;
+import io.nomadtree.server.proto.InspectionRequest;
+import io.nomadtree.server.rpc.ClusterVersion;
+import io.nomadtree.server.rpc.Futures;
 import java.util.List;
 import java.util.OptionalInt;
 

@@ -1,15 +1,15 @@
 package io.nomadtree.server.restore;
 
-import io.nomadtree.server.archive.MoveMarkers;
-import java.util.Optional;
 import com.google.protobuf.ByteString;
 import io.nomadtree.server.archive.ArchiveFormat;
 import io.nomadtree.server.archive.ArchiveNames;
+import io.nomadtree.server.archive.MoveMarkers;
 import io.nomadtree.server.objectstore.DamagedObjectException;
 import io.nomadtree.server.objectstore.ObjectStore;
 import io.nomadtree.server.objectstore.ObjectStores;
 import io.nomadtree.server.proto.ArchiveSegment;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;

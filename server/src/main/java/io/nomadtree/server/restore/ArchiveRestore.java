@@ -40,9 +40,22 @@ public final class ArchiveRestore {
         request, planner.selectCut(request.target()), new BasePages(reader, null));
   }
 
+  /** Returns a phrase for the archived verdicts above the cut of {@code plan}, if it has any. */
+  public static Optional<String> describeTail(ArchiveReader reader, RestorePlan plan) {
+    TailPlanner planner = new RestorePlanner(reader).createTailPlanner(plan.logs().getLast());
+    long count = planner.countVerdicts();
+    String phrase = count + " archived transactions after the cut";
+    if (!planner.getProblems().isEmpty()) {
+      return Optional.of(phrase + ", and those that a damage or a gap in the log hides");
+    }
+    return count == 0 ? Optional.empty() : Optional.of(phrase);
+  }
+
   /** Checks the new cluster, and all that the request needs. It leaves the archive unchanged. */
   public RestorePlan planRestore(RandomGenerator random) {
-    return planRestore(findBegunRestore(), random);
+    RestorePlan plan = planRestore(findBegunRestore(), random);
+    loader.requireAccess(plan);
+    return plan;
   }
 
   RestorePlan planRestore(Optional<Epochs> begun, RandomGenerator random) {

@@ -3,6 +3,8 @@ package io.nomadtree.server.restore;
 import com.google.protobuf.ByteString;
 import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.protocol.ErrorCode;
+import io.nomadtree.server.auth.EndedTokens;
+import io.nomadtree.server.auth.TokenIdentity;
 import io.nomadtree.server.backup.BackupClient;
 import io.nomadtree.server.backup.BackupFormat;
 import io.nomadtree.server.proto.BackupRecord;
@@ -25,6 +27,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Loads pages into a new cluster. Every step is idempotent, so a restore that was interrupted can
@@ -33,6 +36,7 @@ import java.util.random.RandomGenerator;
 public final class BackupLoader {
   private final BackupClient client;
   private final Awaiter awaiter;
+  private final @Nullable TokenIdentity token;
 
   /** The shards, which do not split during a restore. */
   private final NavigableMap<Long, KeyRange> rangesByFirstKey =
@@ -45,6 +49,12 @@ public final class BackupLoader {
   private final List<ErasureDocument> erasures = new ArrayList<>();
 
   public BackupLoader(BackupClient client, Awaiter awaiter) {
+    this(client, awaiter, /* token= */ null);
+  }
+
+  /** {@code token} is that of the requests of {@code client}, or null if they have none. */
+  public BackupLoader(BackupClient client, Awaiter awaiter, @Nullable TokenIdentity token) {
+    this.token = token;
     this.client = client;
     this.awaiter = awaiter;
   }
@@ -87,6 +97,21 @@ public final class BackupLoader {
     if (state.getSupportedClusterVersion() >= version) {
       new ClusterVersion(state.getActiveClusterVersion(), state.getSupportedClusterVersion())
           .requireActive(version, "serving this archive");
+    }
+  }
+
+  /** Throws if the cluster would reject this loader once it has loaded {@code plan}. */
+  void requireAccess(RestorePlan plan) {
+    try {
+      if (token != null && plan.access().isPresent()) {
+        EndedTokens.checkAccepted(token, plan.access().get());
+      }
+    } catch (NomadtreeException e) {
+      throw new NomadtreeException(
+          e.getCode(),
+          "the archive rejects this command's token: %s; issue another administrator token, and pass it with --token-file"
+              .formatted(e.getMessage()),
+          e);
     }
   }
 

@@ -110,9 +110,7 @@ final class RestorePlanner {
       RestoreRequest request, BaseBackup base, List<RestorePlan.EpochLog> logs) {
     ArchivedEpoch cutEpoch = findEpoch(logs.getLast().end().getEpoch()).orElseThrow();
     Cut cut = Cut.of(cutEpoch, logs.getLast().cut());
-    TailPlanner tailPlanner =
-        new TailPlanner(
-            reader, epochs.subList(epochs.indexOf(cutEpoch), epochs.size()), logs.getLast());
+    TailPlanner tailPlanner = createTailPlanner(logs.getLast());
     ArchivedTail tail = request.replaysTail() ? tailPlanner.planTail() : ArchivedTail.EMPTY;
     List<String> losses = new ArrayList<>();
     tailPlanner.getProblems().forEach(problem -> losses.add(problem.description()));
@@ -135,8 +133,15 @@ final class RestorePlanner {
         access,
         erasures,
         Math.max(Math.max(last.getTimestamp(), last.getCeiling()), tail.getHighestTimestamp()),
-        cut.timestamp() == last.getTimestamp() && newest.getDamageAtEnd().isEmpty() && move.isEmpty(),
+        cut.timestamp() == last.getTimestamp()
+            && newest.getDamageAtEnd().isEmpty()
+            && move.isEmpty(),
         losses);
+  }
+
+  TailPlanner createTailPlanner(RestorePlan.EpochLog cutLog) {
+    int cutIndex = epochs.indexOf(findEpoch(cutLog.end().getEpoch()).orElseThrow());
+    return new TailPlanner(reader, epochs.subList(cutIndex, epochs.size()), cutLog);
   }
 
   private List<ErasureDocument> readErasures(ArchiveManifest last, List<String> losses) {

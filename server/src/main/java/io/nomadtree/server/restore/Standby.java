@@ -115,8 +115,9 @@ public final class Standby {
     if (!step.getIsLast()) {
       runNextStep(openPlanner().getLastManifest(), /* isLast= */ false);
       RestorePlanner unsealed = openPlanner();
-      loader.requireFinalizedUpgrade(
-          unsealed.getClusterVersion(), createPlan(unsealed, acceptsLoss));
+      RestorePlan checked = createPlan(unsealed, acceptsLoss);
+      loader.requireFinalizedUpgrade(unsealed.getClusterVersion(), checked);
+      loader.requireAccess(checked);
       checkSuccessor(seals.sealEpoch(followedEpoch, epoch));
     }
     RestorePlanner planner = openPlanner();

@@ -20,17 +20,23 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
- * Checks the segments above a cut, in its epoch and in all later ones. The tail follows the history
- * that leads from the cut to the newest epoch. Any other archived transaction is a loss. For one
- * use.
+ * Checks the segments above a cut, in its epoch and in all later ones. The tail follows the newest
+ * branch of the history that has all archived transactions, or else the newest one, whose omissions
+ * are a loss. For one use.
  */
 final class TailPlanner {
   /** The rounds of {@code epoch} for which {@code isGood} holds precede the problem. */
   record Problem(String description, ArchivedEpoch epoch, Predicate<ArchiveManifest> isGood) {}
+
+  /** {@code omittedIds} are the archived transactions that {@code logs} lack. */
+  private record Branch(
+      List<EpochOrigin> origins, List<RestorePlan.EpochLog> logs, Set<TransactionId> omittedIds) {}
 
   private final ArchiveReader reader;
   private final List<ArchivedEpoch> epochs;
@@ -50,30 +56,67 @@ final class TailPlanner {
   }
 
   ArchivedTail planTail() {
-    List<EpochOrigin> origins = new ArrayList<>(findLaterOrigins());
+    List<RestorePlan.EpochLog> wholeLogs = scanEpochs();
+    List<List<EpochOrigin>> candidates = listLaterOrigins();
+    Branch newest = createBranch(candidates.getFirst(), wholeLogs);
+    Branch branch =
+        Stream.concat(
+                Stream.of(newest),
+                candidates.stream().skip(1).map(origins -> createBranch(origins, wholeLogs)))
+            .filter(candidate -> candidate.omittedIds.isEmpty())
+            .findFirst()
+            .orElse(newest);
+    branch.origins.forEach(this::checkParentIsArchived);
+    if (!branch.omittedIds.isEmpty()) {
+      addProblem(
+          "%d archived transactions, such as %s, are on another branch of the history, which an earlier restore with --at has made"
+              .formatted(
+                  branch.omittedIds.size(),
+                  TransactionIds.format(branch.omittedIds.iterator().next())));
+    }
+    List<RestorePlan.EpochLog> logs = new ArrayList<>(branch.logs);
+    List<EpochOrigin> origins = new ArrayList<>(branch.origins);
+    addEpochsWithoutRound(logs, origins);
+    return new ArchivedTail(cutLog.cut(), logs, origins, findSecret(logs));
+  }
+
+  /** Counts the verdicts above the cut on all branches. {@link #getProblems} can hide others. */
+  long countVerdicts() {
+    LongAdder count = new LongAdder();
+    scanEpochs()
+        .forEach(log -> readIds(log.blocks(), cutLog.cut(), log.cut(), _ -> count.increment()));
+    return count.sum();
+  }
+
+  private List<RestorePlan.EpochLog> scanEpochs() {
+    return epochs.stream()
+        .map(
+            epoch ->
+                new RestorePlan.EpochLog(epoch.getLastManifest(), Long.MAX_VALUE, scanEpoch(epoch)))
+        .toList();
+  }
+
+  private Branch createBranch(List<EpochOrigin> origins, List<RestorePlan.EpochLog> wholeLogs) {
     Map<Integer, Long> endsByEpoch = new HashMap<>();
     endsByEpoch.put(
         origins.isEmpty() ? epochs.getFirst().getEpoch() : origins.getLast().getEpoch(),
         Long.MAX_VALUE);
-    for (EpochOrigin origin : origins) {
-      endsByEpoch.put(origin.getParentEpoch(), origin.getTimestamp());
-      checkParentIsArchived(origin);
-    }
+    origins.forEach(origin -> endsByEpoch.put(origin.getParentEpoch(), origin.getTimestamp()));
 
     List<RestorePlan.EpochLog> logs = new ArrayList<>();
     Set<TransactionId> omittedIds = new LinkedHashSet<>();
-    for (ArchivedEpoch epoch : epochs) {
-      ArchiveManifest last = epoch.getLastManifest();
-      List<LogScanner.Block> blocks = scanEpoch(epoch);
-      long end = endsByEpoch.getOrDefault(epoch.getEpoch(), 0L);
+    for (RestorePlan.EpochLog whole : wholeLogs) {
+      long end = endsByEpoch.getOrDefault(whole.end().getEpoch(), 0L);
       if (end != 0) {
-        logs.add(new RestorePlan.EpochLog(last, end, blocks));
+        logs.add(new RestorePlan.EpochLog(whole.end(), end, whole.blocks()));
       }
-      readIds(blocks, end, last.getTimestamp(), omittedIds::add);
+      readIds(whole.blocks(), end, whole.end().getTimestamp(), omittedIds::add);
     }
-    checkOmitted(omittedIds, logs);
-    addEpochsWithoutRound(logs, origins);
-    return new ArchivedTail(cutLog.cut(), logs, origins, findSecret(logs));
+    // An earlier restore can have replayed what it left out, or devices have resent that.
+    if (!omittedIds.isEmpty()) {
+      logs.forEach(log -> readIds(log.blocks(), 0, log.cut(), omittedIds::remove));
+    }
+    return new Branch(origins, logs, omittedIds);
   }
 
   /**
@@ -102,18 +145,22 @@ final class TailPlanner {
     }
   }
 
-  /** Returns the restores that lead from the cut to the newest epoch that has it. */
-  private List<EpochOrigin> findLaterOrigins() {
+  /**
+   * Returns the restores that lead from the cut to the end of each branch that has it, newest
+   * first. The cut's own epoch needs none.
+   */
+  private List<List<EpochOrigin>> listLaterOrigins() {
     int cutEpoch = epochs.getFirst().getEpoch();
-    return epochs.reversed().stream()
-        .map(
-            epoch ->
-                epoch.getOrigins().stream()
-                    .dropWhile(origin -> origin.getParentEpoch() != cutEpoch)
-                    .toList())
-        .filter(origins -> !origins.isEmpty() && origins.getFirst().getTimestamp() >= cutLog.cut())
-        .findFirst()
-        .orElse(List.of());
+    Stream<List<EpochOrigin>> later =
+        epochs.reversed().stream()
+            .map(
+                epoch ->
+                    epoch.getOrigins().stream()
+                        .dropWhile(origin -> origin.getParentEpoch() != cutEpoch)
+                        .toList())
+            .filter(
+                origins -> !origins.isEmpty() && origins.getFirst().getTimestamp() >= cutLog.cut());
+    return Stream.concat(later, Stream.of(List.<EpochOrigin>of())).toList();
   }
 
   private void checkParentIsArchived(EpochOrigin origin) {
@@ -175,18 +222,6 @@ final class TailPlanner {
                   reader.warn(
                       "The tail of shard %d ends early, after the last round: %s."
                           .formatted(shardId, damage.error().getMessage())));
-    }
-  }
-
-  /** An earlier restore can have replayed what it left out, or devices have resent that. */
-  private void checkOmitted(Set<TransactionId> omittedIds, List<RestorePlan.EpochLog> logs) {
-    if (!omittedIds.isEmpty()) {
-      logs.forEach(log -> readIds(log.blocks(), 0, log.cut(), omittedIds::remove));
-    }
-    if (!omittedIds.isEmpty()) {
-      addProblem(
-          "%d archived transactions, such as %s, are on another branch of the history, which an earlier restore with --at has made"
-              .formatted(omittedIds.size(), TransactionIds.format(omittedIds.iterator().next())));
     }
   }
 

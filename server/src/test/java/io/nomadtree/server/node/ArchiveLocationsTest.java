@@ -68,7 +68,8 @@ final class ArchiveLocationsTest {
   }
 
   private @Nullable String runNode(@Nullable Path archive) throws Exception {
-    ObjectStoreLocation location = archive == null ? null : ObjectStoreLocation.ofDirectory(archive);
+    ObjectStoreLocation location =
+        archive == null ? null : ObjectStoreLocation.ofDirectory(archive);
     try (ArchiveLocations locations =
         new ArchiveLocations(directory.resolve("data"), NODE_ID, location)) {
       return locations.updateMarkers(() -> CompletableFuture.completedFuture(IDENTITY));

@@ -157,7 +157,9 @@ class DirectoryObjectStoreTest extends ObjectStoreContract {
     store.putObject("a/b/1", FIRST).join();
     store.putObject("a/c/1", FIRST).join();
     List<Path> syncedPaths = new CopyOnWriteArrayList<>();
-    try (ObjectStore recording = new DirectoryObjectStore(directory, new MountGuard(/* recordFile= */ null), syncedPaths::add)) {
+    try (ObjectStore recording =
+        new DirectoryObjectStore(
+            directory, new MountGuard(/* recordFile= */ null), syncedPaths::add)) {
       recording.syncObject("a/b/1").join();
       assertThat(syncedPaths)
           .containsExactly(directory.resolve("a/b"), directory.resolve("a"), directory);

@@ -135,6 +135,18 @@ final class BaseBackupScriptTest extends ArchiveRestoreTestBase {
   }
 
   @Test
+  void takesABaseOnceTheLastOneIsDeleted() {
+    commitAndArchive(rep);
+    awaitBaseThrough(1);
+    simulation.runFor(5000);
+    store.getObjects().keySet().removeIf(name -> name.contains("/bases/"));
+
+    simulation.runFor(70_000);
+
+    assertThat(listObjects(".*/bases/.*/base")).hasSize(1);
+  }
+
+  @Test
   void takesABaseForAnEarlierCopyThatLacksTheLastOne() {
     commitAndArchive(rep);
     Map<String, ByteString> copy = Map.copyOf(store.getObjects());

@@ -60,6 +60,18 @@ class ErasureRestoreScriptTest extends ErasureTestBase {
   }
 
   @Test
+  void writesADeletedErasureAgain() {
+    operator.awaitRewrite(operator.erase(customer, "phone"));
+    commitAndArchive(office);
+    simulation.runFor(120_000);
+    store.getObjects().keySet().removeIf(name -> name.startsWith("erasures/"));
+
+    simulation.runFor(70_000);
+
+    assertThat(listObjects("erasures/.*")).hasSize(1);
+  }
+
+  @Test
   void refusesAnArchiveThatHasLostAnErasure() {
     operator.awaitRewrite(operator.erase(customer, "phone"));
     commitAndArchive(office);

@@ -8,11 +8,13 @@ import io.nomadtree.client.store.MemoryStore;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.protocol.ReplicaStatus;
 import io.nomadtree.protocol.TransactionId;
+import io.nomadtree.protocol.UpdateDeviceRequest;
 import io.nomadtree.protocol.Verdict;
 import io.nomadtree.protocol.VerdictStatus;
 import io.nomadtree.server.archive.ArchiveNames;
 import io.nomadtree.server.archive.ArchiveSettings;
 import io.nomadtree.server.auth.Principal;
+import io.nomadtree.server.auth.TokenIdentity;
 import io.nomadtree.server.proto.InspectionRequest;
 import io.nomadtree.server.proto.ShardRequest;
 import io.nomadtree.server.restore.ArchiveRestore;
@@ -20,9 +22,12 @@ import io.nomadtree.server.restore.BackupLoader;
 import io.nomadtree.server.restore.Cut;
 import io.nomadtree.server.restore.RestorePlan;
 import io.nomadtree.server.restore.RestoreRequest;
+import io.nomadtree.server.restore.Standby;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.LongFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -120,6 +125,74 @@ final class RestorePlanScriptTest extends ArchiveRestoreTestBase {
 
     assertThatThrownBy(() -> replay(createTargetAfter(earlier), cut, /* acceptsLoss= */ false))
         .hasMessageStartingWith((cutsOnAbandonedBranch ? 2 : 1) + " archived transactions");
+  }
+
+  @Test
+  void replaysWhatAnEarlierRestoreWithoutOwnWorkHasLeftOut() {
+    Verdict first = commitAndArchive(rep);
+    TransactionId second = commitAndArchive(rep).getTransaction();
+    Target earlier = createTarget();
+    earlier.restore(Cut.Target.ofTimestamp(first.getTimestamp()));
+    earlier.simulation.runFor(5000);
+    Target target = createTargetAfter(earlier);
+
+    replay(target, first.getTimestamp(), /* acceptsLoss= */ false);
+
+    assertThat(listCommittedIds(target)).containsExactly(first.getTransaction(), second);
+  }
+
+  @Test
+  void countsWhatAPlainCutLeavesOut() {
+    Verdict first = commitAndArchive(rep);
+    commitAndArchive(rep);
+    Verdict last = commitAndArchive(rep);
+    ArchiveOperator operator = new ArchiveOperator(simulation, cluster, store);
+    LongFunction<Optional<String>> describeTail =
+        cut ->
+            ArchiveRestore.describeTail(
+                operator.getReader(), operator.verifyArchive(Cut.Target.ofTimestamp(cut)));
+
+    assertThat(describeTail.apply(last.getTimestamp())).isEmpty();
+    assertThat(describeTail.apply(first.getTimestamp()))
+        .contains("2 archived transactions after the cut");
+
+    store.getObjects().remove(listObjects("epoch-1/segments/1/.*").getLast());
+    assertThat(describeTail.apply(first.getTimestamp()).orElseThrow())
+        .contains("a damage or a gap");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void doesNotSealForATokenThatTheArchiveRejects(boolean isStandby) {
+    UpdateDeviceRequest revocation =
+        UpdateDeviceRequest.newBuilder()
+            .setAction(UpdateDeviceRequest.Action.REVOKE)
+            .setSubject("former-admin")
+            .build();
+    cluster.call((node, operator) -> node.updateDevice(operator, revocation));
+    commitAndArchive(rep);
+    Target target = createTarget();
+    BackupLoader plain = target.operator.createLoader();
+    BackupLoader loader =
+        new BackupLoader(
+            plain.getClient(), plain.getAwaiter(), new TokenIdentity("former-admin", 0, ""));
+
+    assertThatThrownBy(
+            () -> {
+              if (isStandby) {
+                Standby.open(
+                        target.operator.getReader(),
+                        loader,
+                        ArchiveRestore.DEFAULT_PAGE_BYTES,
+                        target.simulation.getRandom())
+                    .promote(/* acceptsLoss= */ false);
+              } else {
+                createRestore(target, loader).planRestore(target.simulation.getRandom());
+              }
+            })
+        .hasMessageContainingAll("is revoked", "--token-file");
+
+    assertThat(target.store.getObjects()).isEqualTo(store.getObjects());
   }
 
   @Test

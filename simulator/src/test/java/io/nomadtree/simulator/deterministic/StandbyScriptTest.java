@@ -1,8 +1,5 @@
 package io.nomadtree.simulator.deterministic;
 
-import io.nomadtree.server.proto.ArchiveIdentity;
-import io.nomadtree.server.archive.MoveMarkers;
-import io.nomadtree.server.archive.Manifests;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -12,7 +9,10 @@ import io.nomadtree.protocol.EpochOrigin;
 import io.nomadtree.protocol.Verdict;
 import io.nomadtree.server.archive.ArchiveFormat;
 import io.nomadtree.server.archive.ArchiveSettings;
+import io.nomadtree.server.archive.Manifests;
+import io.nomadtree.server.archive.MoveMarkers;
 import io.nomadtree.server.backup.BackupClient;
+import io.nomadtree.server.proto.ArchiveIdentity;
 import io.nomadtree.server.proto.ArchiveManifest;
 import io.nomadtree.server.proto.ArchiveSeal;
 import io.nomadtree.server.proto.BackupRequest;
@@ -208,10 +208,12 @@ final class StandbyScriptTest extends ArchiveRestoreTestBase {
     commitAndArchive(reps.getFirst());
     Target target = createTarget();
     target.operator.openStandby();
-    long clusterId = simulation.await(Manifests.readHeader(store.connect(), 1), 1000).getClusterId();
+    long clusterId =
+        simulation.await(Manifests.readHeader(store.connect(), 1), 1000).getClusterId();
     ArchiveIdentity.Builder identity = ArchiveIdentity.newBuilder().setEpoch(1);
     Map<String, ByteString> objects = target.store.getObjects();
-    objects.put(MoveMarkers.getName(identity.setClusterId(clusterId + 1).build(), 1), ByteString.EMPTY);
+    objects.put(
+        MoveMarkers.getName(identity.setClusterId(clusterId + 1).build(), 1), ByteString.EMPTY);
     assertThat(target.operator.openStandby().advance()).isTrue();
     objects.put(MoveMarkers.getName(identity.setClusterId(clusterId).build(), 1), ByteString.EMPTY);
     int objectCount = objects.size();
