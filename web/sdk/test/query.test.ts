@@ -167,8 +167,8 @@ test("a live query reports each different page, and a cursor outlives its node",
 });
 
 test.for([
-  { foldingVersion: 0, isUsed: false },
-  { foldingVersion: 1, isUsed: true },
+  { foldingVersion: 1, isUsed: false },
+  { foldingVersion: 2, isUsed: true },
 ])("stored indexes of folding version $foldingVersion are used: $isUsed", async (parameters) => {
   const chunkLog = { generation: 7n, appliedEndIndex: 3n };
   const stored = create(StoredIndexesSchema, {

@@ -3,7 +3,7 @@ import { Decimal } from "../model/decimal.js";
 import type { Value } from "../model/values.js";
 
 /** Increment it when `foldText` or `foldSearchText` changes, so that nothing stored is used. */
-export const FOLDING_VERSION = 1;
+export const FOLDING_VERSION = 2;
 
 /** The lower-case Latin and Greek letters that have variants which NFKD does not separate. */
 const BASE_LETTERS: Record<string, string | undefined> = {
@@ -20,6 +20,11 @@ const BASE_LETTERS: Record<string, string | undefined> = {
   ς: "σ",
 };
 const QUOTATION_MARKS = /['"`´ʻʼ‘’‚“”„«»‹›＇＂]/g;
+/**
+ * Accents, Hebrew points, and the Arabic vowel marks, hamza and tatweel. The marks of other scripts,
+ * such as Thai vowels, distinguish words.
+ */
+const OPTIONAL_MARK = /[\u0300-\u036f]|\u0640|(?=[\u0590-\u06ff])\p{Mn}/u;
 const EXPONENT_BIAS = 500_000_000;
 
 /**
@@ -34,7 +39,7 @@ export function foldText(text: string): string {
     .normalize("NFKD")
     .toLowerCase()
     .replace(/[^ -~]/g, (character) => {
-      if (character >= "\u0300" && character <= "\u036f") {
+      if (OPTIONAL_MARK.test(character)) {
         return "";
       }
       return character < " " ? " " : (BASE_LETTERS[character] ?? character);

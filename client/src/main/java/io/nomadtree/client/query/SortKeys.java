@@ -41,14 +41,25 @@ public final class SortKeys {
         case 'ı' -> folded.append('i');
         case 'ς' -> folded.append('σ');
         default -> {
-          boolean isCombiningAccent = character >= 0x300 && character <= 0x36f;
-          if (!isCombiningAccent) {
+          if (!isOptionalMark(character)) {
             folded.append(character < ' ' ? ' ' : character);
           }
         }
       }
     }
     return folded.toString();
+  }
+
+  /**
+   * Accents, Hebrew points, and the Arabic vowel marks, hamza and tatweel. The marks of other
+   * scripts, such as Thai vowels, distinguish words.
+   */
+  private static boolean isOptionalMark(char character) {
+    return (character >= 0x300 && character <= 0x36f)
+        || character == 0x640
+        || (character >= 0x590
+            && character <= 0x6ff
+            && Character.getType(character) == Character.NON_SPACING_MARK);
   }
 
   /** As {@link #foldText}, and without apostrophes and quotation marks, as a query searches it. */

@@ -27,7 +27,7 @@ final class SqliteIndexes {
   private static final int MAX_CHANGE_COUNT = 500;
 
   /** Change it with the rules of {@code SortKeys}, so that older snapshots are built again. */
-  static final String NAME_PREFIX = "folding-1 ";
+  static final String NAME_PREFIX = "folding-2 ";
 
   private record Definition(NodeId parent, List<String> fields) {
     String formatName() {
