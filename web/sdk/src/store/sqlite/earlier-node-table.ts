@@ -2,8 +2,8 @@ import crc32 from "crc-32";
 import type { NodeId } from "../../model/ids.js";
 import { NodeScanner } from "../../wire/changes-codec.js";
 import type { EncodedNode } from "../../wire/encoded-node.js";
-import { NodeTable } from "./node-table.js";
-import { ResultCode, SqliteError, type SqlDatabase } from "./sql-database.js";
+import { createDamageError, NodeTable, PRIMARY_KEY_INDEX } from "./node-table.js";
+import type { SqlDatabase } from "./sql-database.js";
 
 type NodeRow = [node: Uint8Array | null, checksum: number | null];
 
@@ -23,6 +23,8 @@ export function openNodeTable(database: SqlDatabase): NodeTable {
  * erasure replaces it, because a copy would need as much free space again.
  */
 class EarlierNodeTable extends NodeTable {
+  protected override readonly indexNames = { byId: PRIMARY_KEY_INDEX, byPosition: "nodes_by_parent" };
+
   override findNode(id: NodeId): EncodedNode | undefined {
     const [row] = this.database.query<NodeRow>(
       "SELECT node, checksum FROM nodes WHERE id = unhex(?)",
@@ -41,7 +43,12 @@ class EarlierNodeTable extends NodeTable {
 
   override getChildren(parent: NodeId): EncodedNode[] {
     const rows = this.database.query<NodeRow>(SELECT_CHILDREN, parent);
-    return rows.map((row) => decodeRow(row, (node) => node.parent === parent));
+    const children = rows.map((row) => decodeRow(row, (node) => node.parent === parent));
+    // An entry whose ID is damaged can name a sibling.
+    if (new Set(children.map(({ id }) => id)).size < children.length) {
+      throw createDamageError();
+    }
+    return children;
   }
 
   override listNodes(lastId: string, maxCount: number): EncodedNode[] {
@@ -76,7 +83,7 @@ function decodeRow([bytes, checksum]: NodeRow, isExpected: (node: EncodedNode) =
     crc32.buf(bytes) === checksum &&
     new NodeScanner(bytes).readNode(bytes.length);
   if (!node || !isExpected(node)) {
-    throw new SqliteError("a row of the table nodes is damaged", ResultCode.CORRUPT);
+    throw createDamageError();
   }
   return node;
 }

@@ -2,13 +2,14 @@ import crc32 from "crc-32";
 import type { NodeId } from "../../model/ids.js";
 import { NodeScanner } from "../../wire/changes-codec.js";
 import type { EncodedNode } from "../../wire/encoded-node.js";
-import { ResultCode, SqliteError, type SqlDatabase } from "./sql-database.js";
+import { ResultCode, SqliteError, type SqlDatabase, type SqlValue } from "./sql-database.js";
 
 /** A frame has the length and the checksum of a serialized node, and then that node. */
 const FRAME_HEADER_BYTES = 8;
 /** A row that only the index has gives nulls, instead of being left out. */
 const INDEXED_NODES = `nodes AS entries INDEXED BY nodes_by_id LEFT JOIN nodes
   ON (nodes.parent, nodes.name, nodes.id) = (entries.parent, entries.name, entries.id)`;
+export const PRIMARY_KEY_INDEX = "sqlite_autoindex_nodes_1";
 /** A binding takes longer to allocate a value than the SDK to decode a node. */
 const SELECT_FRAMES = "SELECT CAST(group_concat(nodes.frame, '') AS BLOB), count(*) FROM";
 
@@ -18,6 +19,9 @@ const SELECT_FRAMES = "SELECT CAST(group_concat(nodes.frame, '') AS BLOB), count
  * one that its keys name.
  */
 export class NodeTable {
+  /** The B-trees in the order of the IDs, and in that of the parents and names. */
+  protected readonly indexNames = { byId: "nodes_by_id", byPosition: PRIMARY_KEY_INDEX };
+
   constructor(protected readonly database: SqlDatabase) {}
 
   createTable(): void {
@@ -46,6 +50,31 @@ export class NodeTable {
   countChildren(parent: NodeId): number {
     const sql = "SELECT count(*) FROM nodes WHERE parent = unhex(?)";
     return this.database.query<[number]>(sql, parent)[0]?.[0] ?? 0;
+  }
+
+  /**
+   * Throws if damage can have hidden `id` from `findNode`. A damaged key misleads a search, which
+   * then ends next to it. If that key has become the ID of a sibling, only the order shows it.
+   */
+  checkAbsentNode(id: NodeId): void {
+    const { byId, byPosition } = this.indexNames;
+    const [before, after] = ["< unhex(?1) ORDER BY id DESC", ">= unhex(?1) ORDER BY id"].map(
+      (range) => this.#checkEntries(byPosition, `${selectKeys(byId)} WHERE id ${range} LIMIT 2`, id),
+    ) as [string[], string[]];
+    const ids = [...before.reverse(), id, ...after];
+    if (!ids.every((each, index) => (ids[index - 1] ?? "") < each)) {
+      throw createDamageError();
+    }
+  }
+
+  /** As `checkAbsentNode`, for `findChild`. */
+  checkAbsentChild(parent: NodeId, name: string): void {
+    this.#checkNeighbors("parent, name", "unhex(?1), CAST(?3 AS BLOB)", parent, 0, name);
+  }
+
+  /** Throws if a damaged key can have begun or ended a scan of `count` children wrongly. */
+  checkChildCount(parent: NodeId, count: number): void {
+    this.#checkNeighbors("parent", "unhex(?1)", parent, count);
   }
 
   /**
@@ -88,6 +117,29 @@ export class NodeTable {
     this.database.run("DELETE FROM nodes WHERE id = unhex(?)", id);
   }
 
+  /** Checks the entry before `value`, and the one that follows the `?2` entries from there on. */
+  #checkNeighbors(key: string, value: string, ...parameters: SqlValue[]): void {
+    const { byId, byPosition } = this.indexNames;
+    const select = `SELECT * FROM (${selectKeys(byPosition)} WHERE (${key})`;
+    const entries = `${select} < (${value}) ORDER BY ${key.replace(",", " DESC,")} DESC LIMIT 1)
+      UNION ALL ${select} >= (${value}) ORDER BY ${key} LIMIT 1 OFFSET ?2)`;
+    this.#checkEntries(byId, entries, ...parameters);
+  }
+
+  /** Returns the IDs of `entries`, and throws unless `otherIndex` has the same keys for each. */
+  #checkEntries(otherIndex: string, entries: string, ...parameters: SqlValue[]): string[] {
+    const rows = this.database.query<[string, number]>(
+      `SELECT lower(hex(id)), EXISTS (${selectKeys(otherIndex)}
+          WHERE (parent, name, id) = (entries.parent, entries.name, entries.id))
+        FROM (${entries}) AS entries`,
+      ...parameters,
+    );
+    if (rows.some(([, isMatched]) => isMatched === 0)) {
+      throw createDamageError();
+    }
+    return rows.map(([id]) => id);
+  }
+
   #queryNodes(isExpected: (node: EncodedNode) => boolean, sql: string, ...parameters: string[]) {
     const [[frames, count] = [null, 0]] = this.database.query<[Uint8Array | null, number]>(
       sql,
@@ -116,9 +168,17 @@ function decodeFrames(
     nodes.push(scanner.readNode(byteCount));
   }
   if (nodes.length !== count || !nodes.every(isExpected)) {
-    throw new SqliteError("a row of the table nodes is damaged", ResultCode.CORRUPT);
+    throw createDamageError();
   }
   return nodes;
+}
+
+export function createDamageError(): SqliteError {
+  return new SqliteError("a row of the table nodes is damaged", ResultCode.CORRUPT);
+}
+
+function selectKeys(indexName: string): string {
+  return `SELECT parent, name, id FROM nodes INDEXED BY ${indexName}`;
 }
 
 /** In little-endian order. A `DataView` would move a small array off the heap. */

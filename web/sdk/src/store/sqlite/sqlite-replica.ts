@@ -45,19 +45,31 @@ export class SqliteReplica implements Replica {
   }
 
   findNode(id: NodeId): EncodedNode | undefined {
-    return this.#read(() => this.#table.findNode(id)) ?? (id === ROOT_ID ? EMPTY_ROOT : undefined);
+    const node = this.#read(() => this.#table.findNode(id));
+    if (!node) {
+      this.#read(() => this.#table.checkAbsentNode(id));
+    }
+    return node ?? (id === ROOT_ID ? EMPTY_ROOT : undefined);
   }
 
   findChild(parent: NodeId, name: string): EncodedNode | undefined {
-    return this.#read(() => this.#table.findChild(parent, name));
+    const child = this.#read(() => this.#table.findChild(parent, name));
+    if (!child && name !== "") {
+      this.#read(() => this.#table.checkAbsentChild(parent, name));
+    }
+    return child;
   }
 
   getChildren(parent: NodeId): Iterable<EncodedNode> {
-    return this.#read(() => this.#table.getChildren(parent));
+    const children = this.#read(() => this.#table.getChildren(parent));
+    this.#read(() => this.#table.checkChildCount(parent, children.length));
+    return children;
   }
 
   countChildren(parent: NodeId): number {
-    return this.#read(() => this.#table.countChildren(parent));
+    const count = this.#read(() => this.#table.countChildren(parent));
+    this.#read(() => this.#table.checkChildCount(parent, count));
+    return count;
   }
 
   *listNodePages(): Iterable<EncodedNode[]> {

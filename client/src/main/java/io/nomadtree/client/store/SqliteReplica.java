@@ -1,16 +1,40 @@
 package io.nomadtree.client.store;
 
+import com.google.protobuf.ByteString;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.protocol.Node;
 import java.io.IOException;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** The {@code nodes} table of a {@link SqliteStore}: one row for each node. */
+/**
+ * The {@code nodes} table of a {@link SqliteStore}: one row for each node.
+ *
+ * <p>SQLite has no checksums. A damaged key misleads a search or ends a scan early, and either then
+ * stops next to that key. So a read that can have missed a node also checks its two neighbors.
+ */
 final class SqliteReplica implements ReplicaWriter {
+  /** An entry without a row gives null, instead of being left out. */
+  private static final String SELECT_CHILDREN =
+      "SELECT nodes.node FROM nodes AS entries INDEXED BY nodes_by_parent"
+          + " LEFT JOIN nodes ON nodes.id = entries.id WHERE entries.parent = ?";
+
+  private static final String SELECT_HAS_ROW =
+      "SELECT EXISTS (SELECT 1 FROM nodes WHERE id = entries.id"
+          + " AND +parent = entries.parent AND +name = entries.name) FROM ";
+  private static final String ID_NEIGHBORS =
+      "SELECT * FROM " + formatNeighbors("node, id, parent, name", "id", "?1");
+  private static final String PARENT_NEIGHBORS =
+      SELECT_HAS_ROW + formatNeighbors("id, parent, name", "parent", "?1");
+  private static final String NAME_NEIGHBORS =
+      SELECT_HAS_ROW + formatNeighbors("id, parent, name", "parent, name", "?1, CAST(?3 AS BLOB)");
+
   private final SqliteDatabase database;
 
   SqliteReplica(SqliteDatabase database) {
@@ -41,23 +65,48 @@ final class SqliteReplica implements ReplicaWriter {
 
   @Override
   public @Nullable Node findNode(NodeId id) {
-    return database.queryFirst(
-        "SELECT node FROM nodes WHERE id = ?", SqliteReplica::parseNode, id.toByteArray());
+    byte[] key = id.toByteArray();
+    Node node =
+        database.queryFirst(
+            "SELECT node FROM nodes WHERE id = ?",
+            row -> checkNode(parseNode(row), found -> found.getId().equals(id.toBytes())),
+            key);
+    if (node == null) {
+      database.query(ID_NEIGHBORS, row -> checkEntry(hasMatchingKeys(row)), key, 0);
+    }
+    return node;
   }
 
   @Override
   public @Nullable Node findChild(NodeId parent, String name) {
-    return database.queryFirst(
-        "SELECT node FROM nodes WHERE parent = ? AND name = CAST(? AS BLOB)",
-        SqliteReplica::parseNode,
-        parent.toByteArray(),
-        name);
+    byte[] key = parent.toByteArray();
+    Node child =
+        database.queryFirst(
+            SELECT_CHILDREN + " AND entries.name = CAST(? AS BLOB)",
+            row ->
+                checkNode(
+                    parseChild(row, parent),
+                    found -> found.getNameBytes().equals(ByteString.copyFromUtf8(name))),
+            key,
+            name);
+    if (child == null) {
+      database.query(NAME_NEIGHBORS, row -> checkEntry(row.getBoolean(1)), key, 0, name);
+    }
+    return child;
   }
 
   @Override
   public List<Node> getChildren(NodeId parent) {
-    return database.query(
-        "SELECT node FROM nodes WHERE parent = ?", SqliteReplica::parseNode, parent.toByteArray());
+    byte[] key = parent.toByteArray();
+    // An entry whose ID is damaged can name a sibling.
+    Set<ByteString> ids = new HashSet<>();
+    List<Node> children =
+        database.query(
+            SELECT_CHILDREN,
+            row -> checkNode(parseChild(row, parent), found -> ids.add(found.getId())),
+            key);
+    database.query(PARENT_NEIGHBORS, row -> checkEntry(row.getBoolean(1)), key, children.size());
+    return children;
   }
 
   @Override
@@ -98,6 +147,34 @@ final class SqliteReplica implements ReplicaWriter {
         "UPDATE nodes SET node = ? WHERE id = ?",
         nodes,
         node -> new Object[] {encodeNode(node), node.getId().toByteArray()});
+  }
+
+  /**
+   * Returns the SQL of the table {@code entries}, which has the entry before {@code value} in the
+   * order of {@code key}, and the one that follows the {@code ?2} entries from there on.
+   */
+  private static String formatNeighbors(String columns, String key, String value) {
+    return String.format(
+        "(SELECT * FROM (SELECT %1$s FROM nodes WHERE (%2$s) < (%3$s) ORDER BY %4$s DESC LIMIT 1)"
+            + " UNION ALL SELECT * FROM (SELECT %1$s FROM nodes WHERE (%2$s) >= (%3$s)"
+            + " ORDER BY %2$s LIMIT 1 OFFSET ?2)) AS entries",
+        columns, key, value, key.replace(",", " DESC,"));
+  }
+
+  private static Node parseChild(ResultSet row, NodeId parent) throws SQLException, IOException {
+    return checkNode(parseNode(row), node -> node.getParent().equals(parent.toBytes()));
+  }
+
+  private static Node checkNode(Node node, Predicate<Node> isExpected) throws IOException {
+    checkEntry(isExpected.test(node));
+    return node;
+  }
+
+  private static boolean checkEntry(boolean isIntact) throws IOException {
+    if (!isIntact) {
+      throw new IOException("a key of the table nodes is damaged");
+    }
+    return true;
   }
 
   private static byte[] encodeNode(Node node) {
