@@ -153,6 +153,14 @@ export class IndexedDbStorage implements Storage {
     return this.#erasure.readRetained();
   }
 
+  readReplacedChunks(keys: readonly string[]): Promise<Uint8Array[] | undefined> {
+    return this.#erasure.readRetainedChunks(keys);
+  }
+
+  deleteReplacedChunks(keys: readonly string[]): Promise<void> {
+    return this.#erasure.deleteRetainedChunks(keys);
+  }
+
   /** The records had the key of the replica's pages. */
   async eraseDeleted(isForced = false): Promise<void> {
     await this.#erasure.tryReplaceKey(isForced);

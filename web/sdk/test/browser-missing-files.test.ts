@@ -118,6 +118,41 @@ test.for([0, 11])(
   },
 );
 
+test("uploads the photos of a committed and of a pending order once their key returns", async () => {
+  const profile = await createProfile();
+  const { office, acme, runBrowser, openTab } = profile;
+  const photos = await runBrowser(async (page) => {
+    const attached = await (
+      await openTab(page)
+    ).evaluate(async ({ device }, id) => {
+      const attach = async (field: string) =>
+        (
+          await device.transact((tx) =>
+            tx.attach(tx.insert(id, "", {}), field, new TextEncoder().encode(field)),
+          )
+        ).result;
+      const committed = await attach("committed");
+      await device.sync({ timeoutMillis: 200_000 });
+      return [committed, await attach("pending")];
+    }, acme);
+    await page.evaluate(() => sdk.deleteKeyFiles());
+    return attached;
+  });
+  await profile.hideFiles();
+  await runBrowser(async (page) => {
+    await expect(openTab(page)).rejects.toThrow(/cannot read the key/);
+    await page.clock.setSystemTime(Date.now() + 11 * 60_000);
+    await (await openTab(page)).evaluate(({ addOne }) => addOne());
+  });
+
+  await profile.restoreFiles();
+  await profile.uploadAll();
+
+  for (const photo of photos) {
+    expect(Buffer.from(await office.readAttachment(photo)).toString()).toBe(photo.field);
+  }
+});
+
 // About one read in 250 fails before its transaction has an error.
 test("each read of a missing file reports that cause", async () => {
   const { runBrowser, hideFiles } = await createProfile();

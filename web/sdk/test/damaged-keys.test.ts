@@ -57,31 +57,38 @@ function checkReads(path: string): number {
 }
 
 // It changes the last byte of each stored ID, and the byte after it, which can begin a name.
-test.each([5, 4])("a read of format %i is right or fails after one bit of a key has changed", (format) => {
-  const directory = mkdtempSync(join(tmpdir(), "damaged-keys-"));
-  onTestFinished(() => rmSync(directory, { recursive: true }));
-  const path = join(directory, "nodes.sqlite");
-  const database = new NodeSqlite(path);
-  if (format === 4) {
-    database.execute(EARLIER_SCHEMA);
-  } else {
-    new NodeTable(database).createTable();
-  }
-  NODES.forEach((node) => openNodeTable(database).putNode(node));
-  database.close();
-  const intact = readFileSync(path);
-  expect(checkReads(path)).toBe(0);
-
-  const prefix = Buffer.from(ID_PREFIX, "hex");
-  let failureCount = 0;
-  for (let start = intact.indexOf(prefix); start >= 0; start = intact.indexOf(prefix, start + 1)) {
-    for (const bit of [0, 1, 7, 8, 14]) {
-      const damaged = Buffer.from(intact);
-      const offset = Math.min(start + prefix.length + (bit >> 3), intact.length - 1);
-      damaged.writeUInt8(intact.readUInt8(offset) ^ (1 << (bit % 8)), offset);
-      writeFileSync(path, damaged);
-      failureCount += checkReads(path);
+test.each([5, 4])(
+  "a read of format %i is right or fails after one bit of a key has changed",
+  (format) => {
+    const directory = mkdtempSync(join(tmpdir(), "damaged-keys-"));
+    onTestFinished(() => rmSync(directory, { recursive: true }));
+    const path = join(directory, "nodes.sqlite");
+    const database = new NodeSqlite(path);
+    if (format === 4) {
+      database.execute(EARLIER_SCHEMA);
+    } else {
+      new NodeTable(database).createTable();
     }
-  }
-  expect(failureCount).toBeGreaterThan(0);
-});
+    NODES.forEach((node) => openNodeTable(database).putNode(node));
+    database.close();
+    const intact = readFileSync(path);
+    expect(checkReads(path)).toBe(0);
+
+    const prefix = Buffer.from(ID_PREFIX, "hex");
+    let failureCount = 0;
+    for (
+      let start = intact.indexOf(prefix);
+      start >= 0;
+      start = intact.indexOf(prefix, start + 1)
+    ) {
+      for (const bit of [0, 1, 7, 8, 14]) {
+        const damaged = Buffer.from(intact);
+        const offset = Math.min(start + prefix.length + (bit >> 3), intact.length - 1);
+        damaged.writeUInt8(intact.readUInt8(offset) ^ (1 << (bit % 8)), offset);
+        writeFileSync(path, damaged);
+        failureCount += checkReads(path);
+      }
+    }
+    expect(failureCount).toBeGreaterThan(0);
+  },
+);

@@ -1,7 +1,15 @@
 /** The migration of a LevelDB store: whole, after a kill, and as far as its files are readable. */
 import { spawn } from "node:child_process";
 import { once } from "node:events";
-import { cpSync, readdirSync, readFileSync, renameSync, statSync, writeFileSync } from "node:fs";
+import {
+  cpSync,
+  readdirSync,
+  readFileSync,
+  renameSync,
+  rmSync,
+  statSync,
+  writeFileSync,
+} from "node:fs";
 import { link, rename, rm } from "node:fs/promises";
 import { join } from "node:path";
 import { afterEach, expect, test, vi } from "vitest";
@@ -106,6 +114,23 @@ test("keeps a log that LevelDB has deleted unread, during an interrupted open", 
   const storage = await DirectoryStorage.open(directory);
 
   expect(await readTexts(storage).finally(() => storage.close())).toEqual(["new", LONG_TEXT]);
+});
+
+test("keeps the orders of a log that was missing during the migration", async () => {
+  const directory = await createDirectory();
+  const earlier = await LevelStorage.open(directory);
+  await writeValue(earlier, "entry/0000000000000001", "order");
+  await earlier.close();
+  const [log = ""] = listLogs(directory);
+  const content = readFileSync(log);
+  rmSync(log);
+  await (await DirectoryStorage.open(directory)).close();
+  writeFileSync(log, content);
+
+  const storage = await DirectoryStorage.open(directory);
+
+  const records = await storage.readReplacedRecords().finally(() => storage.close());
+  expect(records.map(({ key }) => key)).toEqual(["entry/0000000000000001"]);
 });
 
 test("opens with the writes of the log if a table cannot be read", async () => {

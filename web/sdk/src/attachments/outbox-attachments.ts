@@ -63,6 +63,24 @@ export class OutboxAttachments {
       : write;
   }
 
+  /**
+   * Takes back the content that the store has continued without, and that is readable again. The
+   * former copy is deleted last, so a kill loses nothing.
+   */
+  async adoptReplaced(): Promise<void> {
+    for (const record of await this.store.listReplacedAttachments()) {
+      const keys = listContentKeys(record);
+      const chunks = await this.store.readReplacedChunks(keys);
+      if (chunks) {
+        const records = new Map(keys.map((key, index) => [key, chunks[index]]));
+        const adopted = [...this.records.filter((each) => !isSameRecord(each, record)), record];
+        adopted.sort((left, right) => Number(left.sequence - right.sequence));
+        await this.store.write(this.#addIndex({ records }, adopted));
+        await this.store.deleteReplacedChunks(keys);
+      }
+    }
+  }
+
   /** Returns the current version of `record`, or undefined if it has been deleted. */
   findRecord(record: LocalAttachment): LocalAttachment | undefined {
     return this.records.find((each) => isSameRecord(each, record));

@@ -92,6 +92,23 @@ export async function recoverEntries(store: DeviceStore, outbox: Outbox): Promis
       ...newLostNonces,
     });
   }
+  await recoverAttachments(store, outbox);
+}
+
+/** An upload names its transaction, which can have been recovered under a new home key. */
+async function recoverAttachments(store: DeviceStore, outbox: Outbox): Promise<void> {
+  const { attachments } = outbox;
+  const { homeKey } = store.state;
+  await attachments.adoptReplaced();
+  for (const record of attachments.records) {
+    if (record.transaction && record.transaction.homeKey !== homeKey) {
+      const transaction = { ...record.transaction, homeKey };
+      const id = decodeTransactionId(transaction);
+      if (outbox.isPending(id) || (await store.findDecidedEntry(id))) {
+        await attachments.updateRecord(record, { transaction });
+      }
+    }
+  }
 }
 
 /** Returns whether the entry at `sequence` was resolved and deleted. */

@@ -1,7 +1,11 @@
 import { create, fromBinary, toBinary } from "@bufbuild/protobuf";
 import { randomBytes } from "@noble/hashes/utils.js";
 import { dequal } from "dequal";
-import { DeviceStateSchema, type DeviceState } from "../generated/nomadtree/client/store_pb.js";
+import {
+  DeviceStateSchema,
+  type DeviceState,
+  type LocalAttachment,
+} from "../generated/nomadtree/client/store_pb.js";
 import { OutboxEndSchema, type OutboxEnd } from "../generated/nomadtree/client/stored_state_pb.js";
 import {
   ChunkLogSchema,
@@ -13,7 +17,7 @@ import {
 import { NomadtreeError } from "../model/errors.js";
 import { drawKey, formatKey, type TransactionId } from "../model/ids.js";
 import { encodeTransactionId } from "../wire/value-codec.js";
-import { isContentKey } from "./attachment-records.js";
+import { ATTACHMENT_INDEX_KEY, decodeAttachmentIndex, isContentKey } from "./attachment-records.js";
 import { addChecksum, decodeIntact } from "./checksums.js";
 import { ChunkCache, formatCacheName } from "./chunk-cache.js";
 import { EntryRecords } from "./entry-records.js";
@@ -21,7 +25,7 @@ import { isDecided, type OutboxEntry } from "./outbox-entry.js";
 import { isOutOfSpace } from "./space-reserve.js";
 import type { ReplicaFiles } from "./sqlite/replica-files.js";
 import { callStorage, isUnreadable } from "./storage-errors.js";
-import type { Batch, Storage, WriteOptions } from "./storage.js";
+import type { Batch, Storage, StoredRecord, WriteOptions } from "./storage.js";
 
 export const FORMAT_VERSION = 5;
 const FIRST_CHECKSUM_VERSION = 3;
@@ -148,6 +152,29 @@ export class DeviceStore {
 
   /** Returns, in sequence order, the uncommitted entries in the files that a repair has replaced. */
   async readReplacedEntries(): Promise<OutboxEntry[]> {
+    return this.#entryRecords.selectUncommitted(await this.#readReplacedRecords());
+  }
+
+  /** Returns the attachments of the indexes that the store has continued without. */
+  async listReplacedAttachments(): Promise<LocalAttachment[]> {
+    const records = this.storage.readReplacedChunks ? await this.#readReplacedRecords() : [];
+    return records
+      .filter(({ key }) => key === this.#getKey(ATTACHMENT_INDEX_KEY))
+      .flatMap(({ value }) => decodeAttachmentIndex(value) ?? []);
+  }
+
+  /** See `Storage.readReplacedChunks`. */
+  readReplacedChunks(keys: readonly string[]): Promise<Uint8Array[] | undefined> {
+    const fullKeys = keys.map((key) => this.#getKey(key));
+    return callStorage("read", async () => this.storage.readReplacedChunks?.(fullKeys));
+  }
+
+  deleteReplacedChunks(keys: readonly string[]): Promise<void> {
+    const fullKeys = keys.map((key) => this.#getKey(key));
+    return callStorage("write", async () => this.storage.deleteReplacedChunks?.(fullKeys));
+  }
+
+  async #readReplacedRecords(): Promise<StoredRecord[]> {
     const records =
       (await callStorage("read", async () => this.storage.readReplacedRecords?.())) ?? [];
     // After the loss of all records, another subject can have adopted the first store.
@@ -155,7 +182,7 @@ export class DeviceStore {
       const subject = key === this.#getKey("identity") && decodeIdentity(value)?.subject;
       return subject && subject !== this.state.subject;
     });
-    return hasOtherSubject ? [] : this.#entryRecords.selectUncommitted(records);
+    return hasOtherSubject ? [] : records;
   }
 
   /**
@@ -256,9 +283,9 @@ export class DeviceStore {
     if (hasNewIdentity) {
       batch.set(this.#getKey("identity"), addChecksum(toBinary(DeviceStateSchema, identity)));
     }
-    const isSave = deletedEntries.length === 0 && !entries.every(isDecided);
     const pendingCount = Number((outboxEnd?.sequence ?? 0n) - device.coveredSequence);
     const hasAttachments = [...(write.records?.keys() ?? [])].some(isContentKey);
+    const isSave = hasAttachments || (deletedEntries.length === 0 && !entries.every(isDecided));
     const options = { isSave, pendingCount, hasAttachments };
     const { firstIndex, endIndex } = this.chunkLog;
     let hasUnusedChunks = true;

@@ -98,6 +98,15 @@ export interface Storage {
   readReplacedRecords?(): Promise<StoredRecord[]>;
 
   /**
+   * For a storage that can continue without all of its records: returns the former chunks of
+   * attachment content with `keys`, or undefined unless each is readable.
+   */
+  readReplacedChunks?(keys: readonly string[]): Promise<Uint8Array[] | undefined>;
+
+  /** Deletes what `readReplacedChunks` returns. */
+  deleteReplacedChunks?(keys: readonly string[]): Promise<void>;
+
+  /**
    * Removes the bytes of deleted records from the files, if the storage has a way to. Unless
    * `isForced`, it keeps unreadable pages that can hold the only copy of a transaction.
    */

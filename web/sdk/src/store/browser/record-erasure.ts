@@ -31,6 +31,28 @@ export class RecordErasure {
     return found;
   }
 
+  /** Returns the retained values with `names`, or undefined unless each is readable. */
+  async readRetainedChunks(names: readonly string[]): Promise<Uint8Array[] | undefined> {
+    const keysByName = new Map(
+      (await this.#listRetainedKeys()).map((key) => [getRecordName(key), key]),
+    );
+    const chunks = [];
+    for (const name of names) {
+      const key = keysByName.get(name);
+      const chunk = key && (await this.records.findValue(key));
+      if (!chunk) {
+        return undefined;
+      }
+      chunks.push(chunk);
+    }
+    return chunks;
+  }
+
+  async deleteRetainedChunks(names: readonly string[]): Promise<void> {
+    const keys = await this.#listRetainedKeys();
+    await this.#deleteValues(keys.filter((key) => names.includes(getRecordName(key))));
+  }
+
   /**
    * Deletes the retained values, unless one is unreadable, an attachment, or in the outbox of a store
    * with another `keyPrefix`. Returns whether none is left.

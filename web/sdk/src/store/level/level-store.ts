@@ -6,11 +6,11 @@ import { rm } from "node:fs/promises";
 import { join } from "node:path";
 import { readWholeFile } from "../node/file-reads.js";
 import { NodeDirectory } from "../node/node-directory.js";
-import { replaceUnreadableFiles } from "../sqlite/bad-sectors.js";
+import { keepUnreadFile, replaceUnreadableFiles } from "../sqlite/bad-sectors.js";
 import type { EarlierFormat, FileErasure } from "../sqlite/earlier-format.js";
 import type { FoundRecords } from "../sqlite/record-table.js";
 import { MARKER_NAME } from "../sqlite/sqlite-storage.js";
-import { deleteFile, type FilePages } from "../sqlite/store-directory.js";
+import { deleteFile, findFile, type FilePages } from "../sqlite/store-directory.js";
 import type { StoredRecord } from "../storage.js";
 import { isLogName, planErasure } from "./level-erasure.js";
 import { hasDamagedLastWrite, readLogWrites, type LevelWrite } from "./level-log.js";
@@ -22,9 +22,12 @@ const LOG_PATTERN = /^\d+\.log$/;
 const LINK_PATTERN = /^\d+\.log\.recovering$/;
 const TABLE_PATTERN = /^\d+\.ldb$/;
 const FILE_PATTERN = /^(\d+\.(log|log\.recovering|ldb|dbtmp)|MANIFEST-\d+|LOG|LOG\.old|owner-.*)$/;
+/** Lists the files that the migration has found, until they are deleted. */
+const MIGRATED_LIST_NAME = "migrated-files";
 
 export class LevelStore implements EarlierFormat {
   readonly #directory: NodeDirectory;
+  #foundNames: readonly string[] = [];
 
   constructor(private readonly path: string) {
     this.#directory = new NodeDirectory(path);
@@ -32,6 +35,7 @@ export class LevelStore implements EarlierFormat {
 
   async readStore(): Promise<FoundRecords | undefined> {
     const names = await this.#directory.listKeys();
+    this.#foundNames = names;
     const listFiles = (pattern: RegExp) =>
       names
         .filter((name) => pattern.test(name))
@@ -86,15 +90,31 @@ export class LevelStore implements EarlierFormat {
   }
 
   async blockEarlierSdks(): Promise<void> {
+    const list = Buffer.from(this.#foundNames.join("\n"));
+    await this.#directory.write(new Map([[MIGRATED_LIST_NAME, list]]));
     await rm(join(this.path, MARKER_NAME), { recursive: true, force: true });
     await this.#directory.getSubdirectory(MARKER_NAME).write(new Map());
   }
 
   async deleteStore(): Promise<void> {
-    for (const name of (await this.#directory.listKeys()).filter((each) =>
-      FILE_PATTERN.test(each),
-    )) {
-      await deleteFile(this.#directory, name);
+    const names = await this.#directory.listKeys();
+    const hasList = names.includes(MIGRATED_LIST_NAME);
+    const list = hasList
+      ? await findFile(this.#directory, MIGRATED_LIST_NAME).catch(() => undefined)
+      : undefined;
+    const migratedNames = Buffer.from(list ?? [])
+      .toString()
+      .split("\n");
+    for (const name of names.filter((each) => FILE_PATTERN.test(each))) {
+      const hasWrites = [LOG_PATTERN, LINK_PATTERN, TABLE_PATTERN].some((each) => each.test(name));
+      // A file that was missing during the migration can have the only copy of an order.
+      await (hasWrites && !migratedNames.includes(name) ? keepUnreadFile : deleteFile)(
+        this.#directory,
+        name,
+      );
+    }
+    if (hasList) {
+      await deleteFile(this.#directory, MIGRATED_LIST_NAME);
     }
   }
 

@@ -69,14 +69,23 @@ export async function keepOriginal(
       throw new Error(`reads of ${name} fail intermittently`);
     }
   }
-  // An earlier replacement can have been replaced too.
-  const usedNames = await listReplacedFiles(directory);
   const suffix = failedOffsets.size > 0 ? UNREADABLE_SUFFIX : DAMAGED_SUFFIX;
-  let originalName = name + suffix;
-  while (usedNames.includes(originalName)) {
-    originalName += suffix;
+  await directory.linkFile(name, await selectReplacedName(directory, name, suffix));
+}
+
+/** Makes a file whose records were never copied a replaced file, in which a recovery finds them. */
+export async function keepUnreadFile(directory: StoreDirectory, name: string): Promise<void> {
+  await directory.renameFile(name, await selectReplacedName(directory, name, UNREADABLE_SUFFIX));
+}
+
+/** An earlier replacement can have been replaced too. */
+async function selectReplacedName(directory: StoreDirectory, name: string, suffix: string) {
+  const usedNames = await listReplacedFiles(directory);
+  let replacedName = name + suffix;
+  while (usedNames.includes(replacedName)) {
+    replacedName += suffix;
   }
-  await directory.linkFile(name, originalName);
+  return replacedName;
 }
 
 async function replaceIfUnreadable(directory: StoreDirectory, name: string): Promise<void> {

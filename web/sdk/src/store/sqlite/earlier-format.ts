@@ -10,7 +10,7 @@ export interface EarlierFormat {
   /** Makes that SDK fail to open the directory. `readStore` still finds the same records. */
   blockEarlierSdks(): Promise<void>;
 
-  /** Keeps only the files that were replaced because of bad sectors. */
+  /** Deletes the files that were migrated. Any other with records becomes a replaced file. */
   deleteStore(): Promise<void>;
 
   /** Returns each version of a record that is intact in such a replaced file. */

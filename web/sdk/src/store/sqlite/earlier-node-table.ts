@@ -23,7 +23,10 @@ export function openNodeTable(database: SqlDatabase): NodeTable {
  * erasure replaces it, because a copy would need as much free space again.
  */
 class EarlierNodeTable extends NodeTable {
-  protected override readonly indexNames = { byId: PRIMARY_KEY_INDEX, byPosition: "nodes_by_parent" };
+  protected override readonly indexNames = {
+    byId: PRIMARY_KEY_INDEX,
+    byPosition: "nodes_by_parent",
+  };
 
   override findNode(id: NodeId): EncodedNode | undefined {
     const [row] = this.database.query<NodeRow>(

@@ -59,7 +59,8 @@ export class NodeTable {
   checkAbsentNode(id: NodeId): void {
     const { byId, byPosition } = this.indexNames;
     const [before, after] = ["< unhex(?1) ORDER BY id DESC", ">= unhex(?1) ORDER BY id"].map(
-      (range) => this.#checkEntries(byPosition, `${selectKeys(byId)} WHERE id ${range} LIMIT 2`, id),
+      (range) =>
+        this.#checkEntries(byPosition, `${selectKeys(byId)} WHERE id ${range} LIMIT 2`, id),
     ) as [string[], string[]];
     const ids = [...before.reverse(), id, ...after];
     if (!ids.every((each, index) => (ids[index - 1] ?? "") < each)) {
