@@ -3,12 +3,14 @@ package io.nomadtree.server.office;
 import static io.nomadtree.server.office.NodeFacts.createFact;
 
 import io.nomadtree.core.NodeId;
+import io.nomadtree.protocol.Operation;
 import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.server.proto.InspectionRequest;
 import io.nomadtree.server.proto.NodeFact;
 import io.nomadtree.server.proto.NodeFact.Kind;
 import io.nomadtree.server.proto.WriterList;
 import io.nomadtree.server.proto.WriterQuery;
+import io.nomadtree.server.shard.TransactionStore;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -89,9 +91,35 @@ final class ChangeDetector {
       if (!page.getHasMore()) {
         return !unmatchedReverts.isEmpty();
       }
-      long to = page.getWritersList().getLast().getTimestamp() - 1;
-      page = Objects.requireNonNull(queryWriters(List.of(fact), to, PAGE_SIZE).get(fact));
+      page = loadNextPage(fact, page);
     }
+  }
+
+  /** Returns whether a later commit that has written {@code fact} has an addition. */
+  boolean hasWriterWithAddition(NodeFact fact) {
+    for (WriterList page = loadFirstPage(fact); ; page = loadNextPage(fact, page)) {
+      if (page.getWritersList().stream().map(TreeRequests::getId).anyMatch(this::hasAddition)) {
+        return true;
+      }
+      if (!page.getHasMore()) {
+        return false;
+      }
+    }
+  }
+
+  private boolean hasAddition(TransactionId commit) {
+    return ids.cluster()
+        .readTransaction(
+            commit,
+            stored ->
+                TransactionStore.parseTransaction(stored).getOperationsList().stream()
+                    .anyMatch(Operation::hasAdd))
+        .orElse(true);
+  }
+
+  private WriterList loadNextPage(NodeFact fact, WriterList page) {
+    long to = page.getWritersList().getLast().getTimestamp() - 1;
+    return Objects.requireNonNull(queryWriters(List.of(fact), to, PAGE_SIZE).get(fact));
   }
 
   private TransactionId getRevertId(TransactionId writer, List<TransactionId> page) {

@@ -94,6 +94,9 @@ final class RevertPlan {
     change.expectNodes(tree.getSnapshot());
     change.nodes.forEach(detector::expectNode);
     change.writesByCell.forEach((cell, write) -> detector.expectFact(createFieldFact(cell, write)));
+    if (change.hasAddition) {
+      checkLaterMoves();
+    }
     planFields(node -> wasLive(node) && isLiveAfter(node), /* areAdditions= */ false);
     change.nodes.forEach(this::planNode);
     List<NodeId> ensuredNodes = listEnsuredNodes();
@@ -120,6 +123,15 @@ final class RevertPlan {
   /** Returns the facts that the operations rely on, which the commit must find unchanged. */
   Set<NodeFact> getUnchangedFacts() {
     return unchangedFacts;
+  }
+
+  private void checkLaterMoves() {
+    RevertMoves moves = new RevertMoves(change, tree, detector);
+    unchangedFacts.addAll(moves.listFacts());
+    RevertMoves.Obstacle obstacle = moves.findObstacle();
+    if (obstacle != null) {
+      addStep(obstacle.node(), null, Necessity.REQUIRED, obstacle::reason);
+    }
   }
 
   private void planFields(Predicate<NodeId> filter, boolean areAdditions) {
@@ -255,14 +267,6 @@ final class RevertPlan {
       return write == FieldWrite.ADDITION
           ? "the field has been overwritten since"
           : "the field has been changed since";
-    }
-    if (write == FieldWrite.OVERWRITE && change.hasAddition && !cell.node().isRoot()) {
-      // The additions can be the sums of the parent that the node had.
-      NodeFact parent = createFact(Kind.PARENT, cell.node());
-      if (detector.isChanged(parent)) {
-        return "the node has been moved since";
-      }
-      unchangedFacts.add(parent);
     }
     if (write != FieldWrite.ADDITION) {
       return restoreField(cell, previous);

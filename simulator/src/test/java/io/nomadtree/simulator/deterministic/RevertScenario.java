@@ -147,7 +147,10 @@ final class RevertScenario {
     switch (random.nextInt(3)) {
       case 0 -> {
         int total = 1 + random.nextInt(3);
-        operations.add(formatSet(order.getPath(), "total", total));
+        operations.add(
+            total == 1
+                ? formatSet(order.getPath(), "total", total)
+                : formatAdd(order.getPath(), "total", total - order.total));
         operations.addAll(listAmounts(order.account, total - order.total));
       }
       case 1 -> {

@@ -11,9 +11,11 @@ import io.nomadtree.server.runtime.Transport.Channel;
 import io.nomadtree.server.simulation.Simulation;
 import io.nomadtree.server.storage.Messages;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 final class RevertScriptTest {
   private static final int TIMEOUT_MILLIS = 60_000;
@@ -27,6 +29,7 @@ final class RevertScriptTest {
           RetentionPolicy.DEFAULT,
           /* isRestoreTarget= */ false,
           _ -> ArchiveSettings.UNCONFIGURED);
+  private int commitCount;
 
   @Test
   void repeatedRequestWaitsUntilTheParticipantsHaveAppliedTheRevert() {
@@ -56,13 +59,98 @@ final class RevertScriptTest {
         .isEqualTo("alreadyReverted");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          {'op':'add','node':'/west/a/site/4711','field':'total','delta':50}   | /site/4711
+          {'op':'set','node':'/west/a/site/4711','field':'total','value':50}   | /site
+          {'op':'insert','parent':'/west/a/site/4711','fields':{'total':50}}   | /site/4711
+          {'op':'insert','parent':'/west/a/site','fields':{'total':50}}        | /site
+          """)
+  void sparesAnAmountThatHasMovedToAnotherAccount(String change, String movedPath) {
+    createAccounts();
+    JsonNode id = commit(change, formatAdd("/west/a", 50));
+    commit(formatMove("/west/a" + movedPath, "/west/b"), formatAdd("/west/a", -50), formatAdd("/west/b", 50));
+
+    JsonNode result = revert(id);
+
+    assertThat(result.get("outcome").textValue()).isEqualTo("unchanged");
+    assertThat(result.at("/spared/0/path").textValue()).startsWith("/west/b/site");
+  }
+
+  @Test
+  void sparesAMovedAmountWhoseSumIsInAnotherSubtree() {
+    createAccounts();
+    JsonNode id = commit(formatAdd("/west/a/site/4711", 50), formatAdd("/ledger/a", 50));
+    commit(formatMove("/west/a/site", "/west/b"), formatAdd("/ledger/a", -50), formatAdd("/ledger/b", 50));
+
+    assertThat(revert(id).get("outcome").textValue()).isEqualTo("unchanged");
+  }
+
+  @Test
+  void sparesACancellationWhoseEmptyContainerHasMovedToAnotherAccount() {
+    createAccounts();
+    JsonNode id = commit("{'op':'delete','node':'/west/a/site/4711'}", formatAdd("/west/a", -50));
+    JsonNode move = commit(formatMove("/west/a/site", "/west/b"));
+
+    assertThat(revert(id).get("outcome").textValue()).isEqualTo("unchanged");
+    assertThat(revert(move).get("outcome").textValue()).isEqualTo("reverted");
+    assertThat(revert(id).get("outcome").textValue()).isEqualTo("reverted");
+  }
+
+  @Test
+  void revertsAnOrderWhoseWholeAccountHasBeenReassigned() {
+    createAccounts();
+    JsonNode id =
+        commit("{'op':'insert','parent':'/west/a/site'}", formatAdd("/west/a", 50), formatAdd("/ledger", 50));
+    commit(formatMove("/west/a", "/east"));
+
+    assertThat(revert(id).get("outcome").textValue()).isEqualTo("reverted");
+  }
+
+  private void createAccounts() {
+    simulation.runFor(20_000);
+    commit(
+        Stream.of("/west", "/east", "/ledger", "/ledger/a", "/ledger/b", "/west/a", "/west/b", "/west/a/site", "/west/a/site/4711")
+            .map(
+                path ->
+                    "{'op':'insert','parent':'%s','name':'%s','placement':'spread'}"
+                        .formatted(
+                            path.substring(0, Math.max(1, path.lastIndexOf('/'))),
+                            path.substring(path.lastIndexOf('/') + 1)))
+            .toArray(String[]::new));
+  }
+
+  private static String formatAdd(String path, int delta) {
+    return "{'op':'add','node':'%s','field':'balance','delta':%d}".formatted(path, delta);
+  }
+
+  private static String formatMove(String path, String parent) {
+    return "{'op':'move','node':'%s','parent':'%s'}".formatted(path, parent);
+  }
+
+  private JsonNode revert(JsonNode id) {
+    return simulation
+        .await(send("POST /v1/revert", "{'transaction':%s}".formatted(id)), TIMEOUT_MILLIS)
+        .at("/results/0");
+  }
+
+  /** Returns the transaction's ID. */
+  private JsonNode commit(String... operations) {
+    String request =
+        "{'idempotencyKey':'%d','operations':[%s]}"
+            .formatted(commitCount++, String.join(",", operations));
+    JsonNode verdict = simulation.await(send("POST /v1/transact", request), TIMEOUT_MILLIS);
+    assertThat(verdict.get("status").textValue()).isEqualTo("committed");
+    return verdict.get("transaction");
+  }
+
   /** Returns the transaction's ID. {@code template} takes the index of a node. */
   private JsonNode commitOnAllShards(String template) {
-    String operations =
-        IntStream.range(0, 12).mapToObj(template::formatted).collect(Collectors.joining(","));
-    String request =
-        "{'idempotencyKey':'%d','operations':[%s]}".formatted(template.length(), operations);
-    return simulation.await(send("POST /v1/transact", request), TIMEOUT_MILLIS).get("transaction");
+    return commit(IntStream.range(0, 12).mapToObj(template::formatted).toArray(String[]::new));
   }
 
   private CompletableFuture<JsonNode> send(String route, String request) {
