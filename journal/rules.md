@@ -17,7 +17,7 @@ and to put no lock or round on one shard for each sync.
 | Commit to the tree, and then log a copy on every shard, as for ended tokens | Chosen. Splits and backups carry the copy |
 
 The evaluator takes the copy after it has its locks and timestamps. So a migration that follows `rules set` also follows each commit that the old rules judged.
-The price is that a failed `rules set` can leave shards with different versions until it is repeated. `rules show` reports that.
+The price is that the shards have different versions for a while. `rules show` reports that, and the root's leader [completes a failed `rules set`](bugs/committed-rules-not-installed.md).
 
 Devices get the rules in a verdict frame, from their home shard. A subscription to `/.rules` would have put a scan of the root's partition into every download.
 

@@ -1,5 +1,9 @@
 package io.nomadtree.server.backup;
 
+import java.util.List;
+import io.nomadtree.server.storage.Messages;
+import io.nomadtree.server.proto.StoredRules;
+import io.nomadtree.server.rules.RuleCommits;
 import io.nomadtree.core.Claims;
 import io.nomadtree.protocol.Claim;
 import io.nomadtree.protocol.Transaction;
@@ -30,25 +34,45 @@ public final class TailUpload {
       case UPLOAD -> request.getUpload().getIsExactOrder();
       case PREPARE, FINISH, RESOLVE, HEADERS, LEASE -> true;
       case ERASURE -> ErasureService.isPartOfRestore(request.getErasure());
-      default -> request.getInspection().hasSources();
+      default -> request.getInspection().hasSources() || request.getInspection().hasInstallRules();
     };
   }
 
   static CompletableFuture<BackupResponse> replayChunk(ShardRouter router, BackupRequest request) {
+    StoredChunk chunk = BackupFormat.decodeChunkPage(request.getReplayPage());
     UploadRequest.Builder upload =
-        createUpload(BackupFormat.decodeChunkPage(request.getReplayPage()))
+        createUpload(chunk)
             .setEpoch(request.getEpoch())
             .addAllEpochOrigins(request.getTailOriginsList())
             .setKnownPast(request.getFirstTimestamp());
     return router
         .callOwner(upload.getHomeKey(), ShardRequest.newBuilder().setUpload(upload))
-        .thenApply(
-            response ->
-                BackupResponse.newBuilder()
-                    .setFormatVersion(BackupFormat.VERSION)
-                    .setLastKey(request.getLastKey())
-                    .addAllVerdicts(response.getUpload().getBatch().getVerdictsList())
-                    .build());
+        .thenApply(response -> response.getUpload().getBatch().getVerdictsList())
+        .thenCompose(
+            verdicts ->
+                installRules(router, chunk, verdicts)
+                    .thenApply(
+                        _ ->
+                            BackupResponse.newBuilder()
+                                .setFormatVersion(BackupFormat.VERSION)
+                                .setLastKey(request.getLastKey())
+                                .addAllVerdicts(verdicts)
+                                .build()));
+  }
+
+  /**
+   * The rules of the tail judge the work that follows them. Their commit has a chunk of its own.
+   * The grants identify its author also if the cut precedes the secret that has signed it.
+   */
+  private static CompletableFuture<Void> installRules(
+      ShardRouter router, StoredChunk chunk, List<Verdict> verdicts) {
+    StoredRules rules =
+        !verdicts.isEmpty() && Messages.parse(GrantSet.parser(), chunk.getGrants()).getAdministrator()
+            ? RuleCommits.parseRules(chunk.getTransactions(0), verdicts.getFirst())
+            : null;
+    return rules == null
+        ? CompletableFuture.completedFuture(null)
+        : RuleCommits.installRules(router, rules);
   }
 
   private static UploadRequest.Builder createUpload(StoredChunk chunk) {

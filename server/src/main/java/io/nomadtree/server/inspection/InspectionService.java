@@ -262,6 +262,10 @@ public final class InspectionService {
 
   /** Returns the newest rules of the shard afterwards. */
   private CompletableFuture<StoredRules> installRules(StoredRules rules) {
+    StoredRules installed = leadership.getState().getRules().getStored();
+    if (installed.getRules().getVersion() >= rules.getRules().getVersion()) {
+      return CompletableFuture.completedFuture(installed);
+    }
     leadership.observe(rules.getRules().getCommit().getCommitTimestamp());
     ShardWrites.Builder writes = ShardWrites.newBuilder();
     ShardState.addPut(writes, ShardKeys.getRulesKey(rules.getRules().getVersion()), rules);

@@ -54,6 +54,10 @@ final class IdempotencyKeys {
         : null;
   }
 
+  Hmac loadHmac(ClusterAccess cluster) {
+    return loadSecret(cluster).hmac;
+  }
+
   private Secret loadSecret(ClusterAccess cluster) {
     Secret known = secret;
     if (known == null) {

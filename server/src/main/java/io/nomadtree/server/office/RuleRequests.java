@@ -2,6 +2,7 @@ package io.nomadtree.server.office;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.nomadtree.server.rules.RuleCommits;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.protobuf.ByteString;
 import io.nomadtree.core.Hashes;
@@ -50,10 +51,8 @@ final class RuleRequests {
   /** A device stores its rules with each save. */
   private static final int MAX_DOCUMENT_LENGTH = 64 << 10;
 
-  /** A request that fails after its commit leaves a version that no shard has. */
+  /** The tree can have versions that no shard has yet. */
   private static final int MAX_UNINSTALLED_VERSION_COUNT = 10_000;
-
-  private static final String VERSION = "version";
 
   private RuleRequests() {}
 
@@ -72,25 +71,36 @@ final class RuleRequests {
           ErrorCode.LIMIT_EXCEEDED,
           "the rules have %d characters; the limit is %d".formatted(length, MAX_DOCUMENT_LENGTH));
     }
-    RuleSet parsed = RuleParser.parseRules(request.getList("rules"));
+    var _ = RuleParser.parseRules(request.getList("rules"));
     String document = Json.format(content);
     String key = cluster.getIdempotencyKey(request);
     TransactionId id = keys.deriveId(cluster, "rules\n" + key);
     if (cluster.findTransaction(id) == null) {
-      uploadDocument(cluster, id, document);
+      uploadDocument(cluster, id, document, keys);
     }
     StoredTransaction commit = Objects.requireNonNull(cluster.findTransaction(id));
     checkCommit(commit, key, document);
-    if (!commit.getContentHash().isEmpty()) {
-      // Pruning has removed the operations of the first copy.
-      return readRules(cluster);
+    StoredRules stored = RuleCommits.parseRules(commit, commit.getVerdict());
+    if (stored == null) {
+      return repeatPrunedRequest(cluster, commit, key);
     }
     cluster.getUploads().waitUntilApplied(commit);
-    RuleSet.Builder rules = describeCommit(commit);
-    StoredRules stored =
-        StoredRules.newBuilder().setRules(rules.mergeFrom(parsed)).setDocument(document).build();
-    cluster.getCalls().callAll(InspectionRequest.newBuilder().setInstallRules(stored));
+    ClusterAccess.await(RuleCommits.installRules(cluster.reads().router(), stored));
     return formatRules(stored, /* isOnAllShards= */ true);
+  }
+
+  /** Pruning has removed the operations of {@code commit}, and so its version. */
+  private static ObjectNode repeatPrunedRequest(
+      ClusterAccess cluster, StoredTransaction commit, String key) {
+    StoredRules newest = getNewest(listInstalled(cluster));
+    if (newest.getRules().getCommit().getCommitTimestamp() < commit.getVerdict().getTimestamp()) {
+      throw new NomadtreeException(
+          ErrorCode.HISTORY_PRUNED,
+          "the rules of idempotencyKey \"%s\" have never taken effect; send them with a new key"
+              .formatted(key));
+    }
+    ClusterAccess.await(RuleCommits.installRules(cluster.reads().router(), newest));
+    return formatRules(newest, /* isOnAllShards= */ true);
   }
 
   static ObjectNode readRules(ClusterAccess cluster) {
@@ -110,7 +120,7 @@ final class RuleRequests {
   }
 
   /** A restore can leave the shards with a newer version than the tree. */
-  private static void uploadDocument(ClusterAccess cluster, TransactionId id, String document) {
+  private static void uploadDocument(ClusterAccess cluster, TransactionId id, String document, IdempotencyKeys keys) {
     int installedVersion = getNewest(listInstalled(cluster)).getRules().getVersion();
     DraftTree tree = new DraftTree(new SnapshotTree(cluster, cluster.getLatestTimestamp()));
     ServerDraft draft = new ServerDraft(cluster, id, tree);
@@ -132,33 +142,28 @@ final class RuleRequests {
                 Ensure.newBuilder().setParent(NodeId.ROOT.toBytes()).setName(RuleParser.NODE_NAME))
             .build());
     Value stored =
-        Objects.requireNonNullElse(tree.findValue(RuleParser.NODE, VERSION), Values.ABSENT);
+        Objects.requireNonNullElse(tree.findValue(RuleParser.NODE, RuleCommits.VERSION_FIELD), Values.ABSENT);
     int version = 1 + Math.max(installedVersion, parseStoredVersion(stored, installedVersion));
     draft.append(
         Operation.newBuilder()
             .setExpect(
                 Expect.newBuilder()
                     .setNode(RuleParser.NODE.toBytes())
-                    .setField(VERSION)
+                    .setField(RuleCommits.VERSION_FIELD)
                     .setEquals(stored))
             .build());
-    draft.append(createSet(VERSION, Values.ofDecimal(BigDecimal.valueOf(version))));
-    draft.append(createSet("document", Values.ofText(document)));
-    Metadata.Builder metadata =
-        Metadata.newBuilder().setLabel("rules").setRequestHash(hashDocument(document));
+    draft.append(createSet(RuleCommits.VERSION_FIELD, Values.ofDecimal(BigDecimal.valueOf(version))));
+    draft.append(createSet(RuleCommits.DOCUMENT_FIELD, Values.ofText(document)));
+    Metadata metadata = RuleCommits.createMetadata(id, document, keys.loadHmac(cluster));
     cluster
         .getUploads()
         .uploadTransactions(List.of(draft.getTransaction().setMetadata(metadata).build()));
   }
 
-  private static ByteString hashDocument(String document) {
-    return ByteString.copyFrom(Hashes.createSha256().digest(document.getBytes(UTF_8)));
-  }
-
   /** Throws unless {@code stored} has committed {@code document}. */
   private static void checkCommit(StoredTransaction stored, String key, String document) {
     Metadata metadata = TransactionStore.parseTransaction(stored).getMetadata();
-    if (!metadata.getRequestHash().equals(hashDocument(document))) {
+    if (!metadata.getRequestHash().equals(RuleCommits.hashDocument(document))) {
       throw new NomadtreeException(
           ErrorCode.ID_REUSED,
           "idempotencyKey \"%s\" was used before with other rules".formatted(key));
@@ -173,27 +178,6 @@ final class RuleRequests {
     if (verdict.hasError()) {
       throw new NomadtreeException(verdict.getError());
     }
-  }
-
-  private static RuleSet.Builder describeCommit(StoredTransaction stored) {
-    Transaction transaction = TransactionStore.parseTransaction(stored);
-    Value version =
-        transaction.getOperationsList().stream()
-            .map(Operation::getSet)
-            .filter(set -> set.getField().equals(VERSION))
-            .findFirst()
-            .orElseThrow()
-            .getValue();
-    return RuleSet.newBuilder()
-        .setVersion(Values.toNumber(version).intValue())
-        .setCommit(
-            CommittedOperation.newBuilder()
-                .setTransaction(transaction.getId())
-                .setOperationIndex(transaction.getOperationsCount() - 1)
-                .setCommitTimestamp(stored.getVerdict().getTimestamp())
-                .setKind(OperationKind.SET)
-                .setNode(RuleParser.NODE.toBytes())
-                .setAuthor(stored.getAuthor()));
   }
 
   /** Returns 0 for a value that only a direct edit of the node can have written. */
@@ -232,7 +216,7 @@ final class RuleRequests {
   private static ObjectNode formatRules(StoredRules stored, boolean isOnAllShards) {
     RuleSet rules = stored.getRules();
     ObjectNode reply =
-        Json.createObject().put(VERSION, rules.getVersion()).put("isOnAllShards", isOnAllShards);
+        Json.createObject().put("version", rules.getVersion()).put("isOnAllShards", isOnAllShards);
     if (rules.getVersion() == 0) {
       reply.putNull("commit").putArray("rules");
       return reply;

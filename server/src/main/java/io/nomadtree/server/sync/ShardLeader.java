@@ -1,5 +1,6 @@
 package io.nomadtree.server.sync;
 
+import io.nomadtree.server.rules.RuleInstaller;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.protocol.ArchiveStatus;
@@ -203,7 +204,12 @@ final class ShardLeader {
               horizon -> inspection.advanceHorizon(bases.limitHorizon(horizon)))
           .start();
       new TimelineKeeper(leadership, backups::awaitsRestore).start();
+      new RuleInstaller(leadership, router, this::isServing).start();
     }
+  }
+
+  private boolean isServing() {
+    return !backups.awaitsRestore() && !layoutMigration.isNeeded() && !hasUnfinishedOverride;
   }
 
   private ErasureService getErasures() {

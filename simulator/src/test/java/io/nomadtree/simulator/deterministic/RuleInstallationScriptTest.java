@@ -1,0 +1,105 @@
+package io.nomadtree.simulator.deterministic;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.nomadtree.protocol.Verdict;
+import io.nomadtree.protocol.VerdictStatus;
+import io.nomadtree.server.proto.RpcMessage;
+import io.nomadtree.server.restore.Cut;
+import io.nomadtree.server.runtime.Transport.Channel;
+import io.nomadtree.server.storage.Messages;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** Rules that the tree has take effect without the request that has committed them. */
+final class RuleInstallationScriptTest extends ArchiveRestoreTestBase {
+  private static final int OFFICE_TIMEOUT_MILLIS = 60_000;
+  private static final String RULES =
+      "{'rules':[{'path':'/stock','fields':{'available':{'min':%d}}}]}";
+
+  private int requestCount;
+
+  @Test
+  void shardsGetTheRulesAfterTheAcceptingNodeHasStopped() {
+    transact("{'op':'insert','parent':'/','name':'stock'}");
+    simulation
+        .getNetwork()
+        .dropMessages(
+            (channel, bytes) ->
+                channel == Channel.COMMIT
+                    && Messages.parse(RpcMessage.parser(), bytes)
+                        .getRequest()
+                        .getInspection()
+                        .hasInstallRules());
+    CompletableFuture<JsonNode> request = send(cluster, 3, "POST /v1/rules/set", RULES.formatted(0));
+    simulation.runFor(500);
+    assertThat(request).isNotDone();
+    assertThat(call("GET /v1/tree", "{'node':'/.rules'}").at("/node/fields/version").intValue())
+        .isEqualTo(1);
+
+    cluster.stopNode(3);
+    simulation.getNetwork().dropMessages((_, _) -> false);
+    simulation.runFor(60_000);
+
+    JsonNode rules = call("GET /v1/rules", "{}");
+    assertThat(rules.get("version").intValue()).isEqualTo(1);
+    assertThat(rules.get("isOnAllShards").booleanValue()).isTrue();
+    assertThat(sell(5).at("/error/code").textValue()).isEqualTo("RULE_VIOLATED");
+  }
+
+  @Test
+  void directEditChangesNoRule() {
+    call("POST /v1/rules/set", RULES.formatted(0));
+    transact(
+        "{'op':'set','node':'/.rules','field':'version','value':2},"
+            + "{'op':'set','node':'/.rules','field':'document','value':'{\\'rules\\':[]}'}");
+
+    simulation.runFor(10_000);
+
+    assertThat(call("GET /v1/rules", "{}").get("version").intValue()).isEqualTo(1);
+  }
+
+  @Test
+  void replayInstallsEachVersionBeforeTheWorkThatFollowsIt() {
+    SimulatedDevice rep = addDevice();
+    transact("{'op':'insert','parent':'/','name':'stock'}");
+    call("POST /v1/rules/set", RULES.formatted(0));
+    Verdict cut = commitAndArchive(rep);
+    call("POST /v1/rules/set", RULES.formatted(-5));
+    assertThat(sell(5).get("status").textValue()).isEqualTo("committed");
+    commitAndArchive(rep);
+    Target target = createTarget();
+
+    new TailOperator(target.simulation, target.cluster, target.store)
+        .restoreArchive(Cut.Target.ofTimestamp(cut.getTimestamp()), Set.of());
+
+    JsonNode rules =
+        target.simulation.await(
+            send(target.cluster, 1, "GET /v1/rules", "{}"), OFFICE_TIMEOUT_MILLIS);
+    assertThat(rules.get("version").intValue()).isEqualTo(2);
+    assertThat(target.listVerdicts())
+        .extracting(Verdict::getStatus)
+        .containsOnly(VerdictStatus.COMMITTED);
+  }
+
+  private JsonNode sell(int count) {
+    return transact("{'op':'add','node':'/stock','field':'available','delta':%d}".formatted(-count));
+  }
+
+  private JsonNode transact(String operations) {
+    return call(
+        "POST /v1/transact",
+        "{'idempotencyKey':'%d','operations':[%s]}".formatted(requestCount++, operations));
+  }
+
+  private JsonNode call(String route, String request) {
+    return simulation.await(send(cluster, 1, route, request), OFFICE_TIMEOUT_MILLIS);
+  }
+
+  private static CompletableFuture<JsonNode> send(
+      SimulatedCluster receiver, int nodeId, String route, String request) {
+    return receiver.getOffice(nodeId).call(route, request.replace('\'', '"'));
+  }
+}
