@@ -267,6 +267,59 @@ class BulkActionsTest extends OfficeTestBase {
   }
 
   @Test
+  void retryFollowsAnAccountThatHasMovedOutOfTheAuthorsGrants() {
+    queueOrder("late", order -> order.add(acme, "stock", -9, Bounds.atLeast(0)));
+    queueOrder("amended", order -> order.add(order.resolve(topPath + "/west/acme/late"), "n", 1));
+    admin.commit(formatSet("~/west/acme", "stock", 0), formatMove("~/west/acme", "~/east"));
+    rep.sync(SYNC_TIMEOUT);
+    admin.commit(formatSet("~/east/acme", "stock", 20));
+
+    JsonNode dryRun = runBulk("retry", ",'dryRun':true");
+
+    assertThat(summarizeResults(runBulk("retry", "")))
+        .contains("sale committed []", "late committed []", "amended committed []")
+        .contains("foreign unresolved []")
+        .isEqualTo(summarizeResults(dryRun));
+  }
+
+  @Test
+  void retryOfARetiredStoreDoesNotFollowAMovedAccount() {
+    admin.commit(formatMove("~/west/acme", "~/east"));
+    admin.post("/v1/devices/update", "{'subject':'%s','action':'RETIRE'}", author);
+
+    assertThat(runBulk("retry", ",'businessKey':'sale'").at("/results/0/message").asText())
+        .contains("NOT_AUTHORIZED");
+  }
+
+  @Test
+  void onlyARetryByIdHasTheWithdrawnGrantsOfTheBase() {
+    MemoryStore store = new MemoryStore();
+    try (Device device = Device.open(store, ClientOptions.of(cluster.getUrls(), west.token()))) {
+      device.subscribe(topPath);
+      device.sync(SYNC_TIMEOUT);
+      device.transact(
+          order -> {
+            order.setMetadata("order", "reassigned");
+            order.add(acme, "stock", -20, Bounds.atLeast(0));
+          });
+    }
+    admin.commit(formatSet("~/west/acme", "stock", 0));
+    Principal reassigned =
+        new Principal(author, false, List.of(), List.of(topPath + "/east"), List.of());
+    String token = cluster.getTokenIssuer().issueToken(reassigned, Duration.ofHours(1));
+    try (Device device = Device.open(store, ClientOptions.of(cluster.getUrls(), token))) {
+      device.sync(SYNC_TIMEOUT);
+    }
+    admin.commit(formatSet("~/west/acme", "stock", 20));
+
+    JsonNode result = runBulk("retry", ",'businessKey':'reassigned'").at("/results/0");
+    JsonNode reply = admin.post("/v1/inbox/retry", "{'transaction':%s}", result.get("transaction"));
+
+    assertThat(result.get("message").asText()).contains("NOT_AUTHORIZED");
+    assertThat(reply.at("/verdicts/0/status").asText()).isEqualTo("committed");
+  }
+
+  @Test
   void rejectsUnknownValuesAndAnUnfilteredDismissal() {
     assertFails(() -> admin.get("/v1/inbox?reason=LOST"), "MALFORMED", "BASE_LOST");
     assertFails(() -> runBulk("delete", ""), "MALFORMED");

@@ -57,8 +57,11 @@ public final class Grants {
   }
 
   public static GrantSet toGrantSet(Principal principal) {
-    return GrantSet.newBuilder()
-        .setAdministrator(principal.isAdministrator())
+    GrantSet.Builder set = GrantSet.newBuilder();
+    if (principal.authorPin() != null) {
+      set.setAuthorPin(principal.authorPin());
+    }
+    return set.setAdministrator(principal.isAdministrator())
         .addAllReadPaths(principal.readPaths())
         .addAllAddPaths(principal.addPaths())
         .addAllWritePaths(principal.writePaths())

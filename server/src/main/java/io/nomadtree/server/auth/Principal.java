@@ -1,5 +1,7 @@
 package io.nomadtree.server.auth;
 
+import org.jspecify.annotations.Nullable;
+import io.nomadtree.server.proto.AuthorPin;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.protocol.ErrorCode;
@@ -19,6 +21,7 @@ import java.util.List;
  *     and roles. No token has this claim
  * @param writeNodes the tops of the subtrees that a delegate's operations may also write. An
  *     unnamed node has no path
+ * @param authorPin set for a delegate if the author's pin has covered the base of the work
  */
 public record Principal(
     String subject,
@@ -29,7 +32,7 @@ public record Principal(
     List<String> addPaths,
     List<String> roles,
     boolean isDelegate,
-    List<NodeId> writeNodes) {
+    List<NodeId> writeNodes, @Nullable AuthorPin authorPin) {
   public Principal {
     readPaths = isSupport ? List.of("/") : readPaths;
   }
@@ -52,7 +55,7 @@ public record Principal(
         addPaths,
         roles,
         false,
-        List.of());
+        List.of(), null);
   }
 
   /** Creates a principal without the support role, and without roles for rules. */
@@ -75,7 +78,7 @@ public record Principal(
         addPaths,
         newRoles,
         isDelegate,
-        writeNodes);
+        writeNodes, authorPin);
   }
 
   /** Throws {@code NOT_AUTHORIZED} without the support role and the administrator role. */

@@ -30,6 +30,8 @@ import org.jspecify.annotations.Nullable;
  * <p>A grant that the pin recorded and the token no longer has is <i>withdrawn</i>. At that base it
  * still authorizes operations that add data, and edits of the author's own pending nodes. Work on
  * those needs no grant at all: the one that allowed their creation can predate the base.
+ *
+ * <p>The office's retry has a new base, but is authorized at that of the author's first attempt.
  */
 final class Authorizer implements AccessCheck {
 
@@ -93,8 +95,9 @@ final class Authorizer implements AccessCheck {
   void begin(QueuedTransaction queued) {
     transactionTimestamp = chain.getCurrent().timestamp;
     usedRecordedGrants = false;
-    if (queued.base() != base) {
-      base = queued.base();
+    long authorizedBase = upload.getAuthorizedBase(queued.base());
+    if (authorizedBase != base) {
+      base = authorizedBase;
       pinned = upload.getPinnedGrants(base);
       pastGrants = List.of();
       Grants recorded = pinned.grants();
@@ -377,7 +380,11 @@ final class Authorizer implements AccessCheck {
     Header creation = history.headers().getFirst();
     ChainLink link = findProvenLink(creation.writer());
     if (link == null) {
-      return getPositionAfterOwnMove(node);
+      // The chain of an office's retry lacks the earlier work of the author's store.
+      boolean isAuthorsNode =
+          upload.claims().hasAuthorPin()
+              && upload.claims().getAuthorPin().getHomeKey() == creation.writer().homeKey();
+      return isAuthorsNode ? toPosition(node, creation) : getPositionAfterOwnMove(node);
     }
     NodeId parent = getRequestedParent(link, creation);
 

@@ -119,6 +119,14 @@ final class DecisionEncoder {
     }
   }
 
+  /** A pin also covers the bases of the future, which only an invalid transaction has. */
+  private boolean isPinnedFirstAttempt(Evaluator.Outcome outcome) {
+    long base = outcome.queued().base();
+    return !outcome.queued().getEnvelope().hasFirstAttempt()
+        && base < outcome.verdict().getTimestamp()
+        && context.getPinnedGrants(base).grants() != null;
+  }
+
   private void addTransactions(List<Evaluator.Outcome> outcomes) {
     StoredChunk.Builder chunk = StoredChunk.newBuilder().setGrants(context.request().getGrants());
     List<Transaction> transactions = new ArrayList<>(outcomes.size());
@@ -144,6 +152,9 @@ final class DecisionEncoder {
           && grantByteCount < MAX_GRANT_BYTES) {
         stored.setGrants(grants);
         grantByteCount += grants.size();
+      }
+      if (outcome.verdict().getStatus() != VerdictStatus.COMMITTED && isPinnedFirstAttempt(outcome)) {
+        stored.setPinnedBase(outcome.queued().base());
       }
       chunk.addTransactions(stored);
     }

@@ -1,5 +1,8 @@
 package io.nomadtree.server.commit;
 
+import org.jspecify.annotations.Nullable;
+import java.util.ArrayList;
+import com.google.protobuf.ByteString;
 import io.nomadtree.core.Timestamps;
 import io.nomadtree.server.auth.Grants;
 import io.nomadtree.server.proto.DeviceRecord;
@@ -29,6 +32,30 @@ public final class GrantHistory {
     return index + 1 == entries.size()
         ? Long.MAX_VALUE
         : Math.max(entries.get(index + 1).getSince(), entries.get(index).getProvenThrough());
+  }
+
+  /** Without a commit between two syncs, several sets of grants cover the same watermark. */
+  public static List<RecordedGrants> listCoveringEntries(DeviceRecord device, long base) {
+    List<RecordedGrants> entries = device.getGrantsList();
+    List<RecordedGrants> covering = new ArrayList<>(1);
+    for (int index = 0; index < entries.size(); index++) {
+      if (base >= entries.get(index).getSince() && base <= getLastBase(entries, index)) {
+        covering.add(entries.get(index));
+      }
+    }
+    return covering;
+  }
+
+  /** Returns one serialized {@code GrantSet}, or null if all {@code entries} have ended. */
+  public static @Nullable ByteString uniteGrants(List<RecordedGrants> entries) {
+    ByteString union = null;
+    for (RecordedGrants entry : entries) {
+      if (!entry.getIsEnded()) {
+        // Concatenated messages parse as their union.
+        union = union == null ? entry.getGrants() : union.concat(entry.getGrants());
+      }
+    }
+    return union;
   }
 
   /**

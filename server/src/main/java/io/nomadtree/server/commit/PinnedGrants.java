@@ -29,22 +29,13 @@ record PinnedGrants(@Nullable Grants grants, boolean hasEnded) {
       return NONE;
     }
 
-    // Without a commit between two syncs, several sets of grants cover the same watermark.
-    List<RecordedGrants> entries = device.getGrantsList();
-    ByteString union = null;
+    List<RecordedGrants> entries = GrantHistory.listCoveringEntries(device, base);
+    boolean isPruned = base < horizon;
     boolean hasEnded = false;
-    for (int i = 0; i < entries.size(); i++) {
-      RecordedGrants entry = entries.get(i);
-      if (base < entry.getSince() || base > GrantHistory.getLastBase(entries, i)) {
-        continue;
-      }
-      if (entry.getIsEnded() || base < horizon) {
-        hasEnded = base > 0;
-      } else {
-        // Concatenated messages parse as their union.
-        union = union == null ? entry.getGrants() : union.concat(entry.getGrants());
-      }
+    for (RecordedGrants entry : entries) {
+      hasEnded |= base > 0 && (isPruned || entry.getIsEnded());
     }
+    ByteString union = isPruned ? null : GrantHistory.uniteGrants(entries);
     if (union == null) {
       return new PinnedGrants(null, hasEnded);
     }

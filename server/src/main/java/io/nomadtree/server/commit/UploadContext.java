@@ -174,8 +174,22 @@ record UploadContext(
         && transaction.getEpoch() != epochs.getCurrent();
   }
 
+  /** Returns the base at which a transaction is authorized, besides the current tree. */
+  long getAuthorizedBase(long transactionBase) {
+    return hasAuthorPin() ? claims.getAuthorPin().getBase() : transactionBase;
+  }
+
+  private boolean hasAuthorPin() {
+    return claims.hasAuthorPin()
+        && claims.getAuthorPin().getBase() >= state.getCounters().getHorizon();
+  }
+
   /** Returns what the device's pin recorded for {@code base}, as in {@link PinnedGrants#find}. */
   PinnedGrants getPinnedGrants(long base) {
+    if (hasAuthorPin() && base == claims.getAuthorPin().getBase()) {
+      GrantSet recorded = Messages.parse(GrantSet.parser(), claims.getAuthorPin().getGrants());
+      return new PinnedGrants(Grants.of(recorded), /* hasEnded= */ false);
+    }
     return PinnedGrants.find(
         device == null ? null : GrantHistory.applyCursor(device, request),
         base,

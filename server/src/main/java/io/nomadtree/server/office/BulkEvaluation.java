@@ -137,7 +137,7 @@ final class BulkEvaluation {
       throw new IneligibleEntryException(
           "its author's token is ended, and its store has not synced with a new one" + REMEDY);
     }
-    return authority.createDelegate(cluster, List.of());
+    return authority.removeWithdrawnGrants().createDelegate(cluster, List.of());
   }
 
   /**

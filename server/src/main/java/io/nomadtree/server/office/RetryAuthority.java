@@ -1,5 +1,7 @@
 package io.nomadtree.server.office;
 
+import org.jspecify.annotations.Nullable;
+import io.nomadtree.server.proto.AuthorPin;
 import com.google.protobuf.ByteString;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.protocol.TransactionId;
@@ -23,8 +25,10 @@ import java.util.List;
  *
  * @param grants a serialized {@link GrantSet}, which is empty if the server has none
  * @param timestamp when the store last presented them
+ * @param pin lets the work follow a reassigned account, as its own upload could. Null if the pin
+ *     did not cover that upload, or has ended since
  */
-record RetryAuthority(ByteString grants, long timestamp) {
+record RetryAuthority(ByteString grants, long timestamp, @Nullable AuthorPin pin) {
   /**
    * Returns the caller with the grants and roles of the author of {@code firstAttempt}.
    *
@@ -47,23 +51,44 @@ record RetryAuthority(ByteString grants, long timestamp) {
             .getCalls()
             .callOwner(id.getHomeKey(), InspectionRequest.newBuilder().setStore(query))
             .getStore();
+    StoredTransaction stored = cluster.findTransaction(id);
+    AuthorPin pin = stored == null ? null : findPin(store, stored);
     RecordedGrants newest =
         store.getGrantsCount() == 0 ? null : GrantHistory.getNewestGrants(store);
     RetryAuthority ofStore =
         newest == null || newest.getIsEnded()
-            ? new RetryAuthority(ByteString.EMPTY, uploadTimestamp)
+            ? new RetryAuthority(ByteString.EMPTY, uploadTimestamp, pin)
             : new RetryAuthority(
-                newest.getGrants(), Math.max(store.getSyncedAt(), uploadTimestamp));
+                newest.getGrants(), Math.max(store.getSyncedAt(), uploadTimestamp), pin);
     if (newest != null
         && !newest.getIsEnded()
         && GrantHistory.getArrival(newest) >= uploadTimestamp) {
       return ofStore;
     }
     // Releases before 0.5.0 have recorded only the grants of downloads.
-    StoredTransaction stored = cluster.findTransaction(id);
     return stored == null || !stored.hasGrants() || stored.getGrants().equals(ofStore.grants)
         ? ofStore
-        : new RetryAuthority(stored.getGrants(), uploadTimestamp);
+        : new RetryAuthority(stored.getGrants(), uploadTimestamp, pin);
+  }
+
+  private static @Nullable AuthorPin findPin(DeviceRecord store, StoredTransaction firstAttempt) {
+    long base = firstAttempt.getPinnedBase();
+    ByteString recorded =
+        base == 0 ? null : GrantHistory.uniteGrants(GrantHistory.listCoveringEntries(store, base));
+    return recorded == null
+        ? null
+        : AuthorPin.newBuilder()
+            .setBase(base)
+            .setHomeKey(firstAttempt.getVerdict().getTransaction().getHomeKey())
+            .setGrants(recorded)
+            .build();
+  }
+
+  /** The result still lets the newest grants count on the tree at the first attempt's base. */
+  RetryAuthority removeWithdrawnGrants() {
+    return pin == null
+        ? this
+        : new RetryAuthority(grants, timestamp, pin.toBuilder().setGrants(grants).build());
   }
 
   ClusterAccess createDelegate(ClusterAccess cluster, Collection<NodeId> chosenNodes) {
@@ -78,6 +103,6 @@ record RetryAuthority(ByteString grants, long timestamp) {
             parsed.getAddPathsList(),
             parsed.getRolesList(),
             /* isDelegate= */ true,
-            List.copyOf(chosenNodes)));
+            List.copyOf(chosenNodes), pin));
   }
 }

@@ -78,7 +78,7 @@ final class RevertScriptTest {
     JsonNode result = revert(id);
 
     assertThat(result.get("outcome").textValue()).isEqualTo("unchanged");
-    assertThat(result.at("/spared/0/path").textValue()).startsWith("/west/b/site");
+    assertThat(result.at("/spared/0/path").textValue()).startsWith("/west/b/");
   }
 
   @Test

@@ -22,7 +22,7 @@ final class RuleInstallationScriptTest extends ArchiveRestoreTestBase {
   private int requestCount;
 
   @Test
-  void shardsGetTheRulesAfterTheAcceptingNodeHasStopped() {
+  void shardsGetTheRulesAfterTheAcceptingNodeIsKilled() {
     transact("{'op':'insert','parent':'/','name':'stock'}");
     simulation
         .getNetwork()
@@ -39,7 +39,7 @@ final class RuleInstallationScriptTest extends ArchiveRestoreTestBase {
     assertThat(call("GET /v1/tree", "{'node':'/.rules'}").at("/node/fields/version").intValue())
         .isEqualTo(1);
 
-    cluster.stopNode(3);
+    simulation.getNode(3).kill();
     simulation.getNetwork().dropMessages((_, _) -> false);
     simulation.runFor(60_000);
 
