@@ -1,11 +1,11 @@
 package io.nomadtree.server.auth;
 
-import org.jspecify.annotations.Nullable;
-import io.nomadtree.server.proto.AuthorPin;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.protocol.ErrorCode;
+import io.nomadtree.server.proto.AuthorPin;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The verified claims of a token. A grant is an absolute path and covers that subtree.
@@ -32,7 +32,8 @@ public record Principal(
     List<String> addPaths,
     List<String> roles,
     boolean isDelegate,
-    List<NodeId> writeNodes, @Nullable AuthorPin authorPin) {
+    List<NodeId> writeNodes,
+    @Nullable AuthorPin authorPin) {
   public Principal {
     readPaths = isSupport ? List.of("/") : readPaths;
   }
@@ -55,7 +56,8 @@ public record Principal(
         addPaths,
         roles,
         false,
-        List.of(), null);
+        List.of(),
+        null);
   }
 
   /** Creates a principal without the support role, and without roles for rules. */
@@ -78,7 +80,8 @@ public record Principal(
         addPaths,
         newRoles,
         isDelegate,
-        writeNodes, authorPin);
+        writeNodes,
+        authorPin);
   }
 
   /** Throws {@code NOT_AUTHORIZED} without the support role and the administrator role. */

@@ -1,9 +1,5 @@
 package io.nomadtree.server.backup;
 
-import java.util.List;
-import io.nomadtree.server.storage.Messages;
-import io.nomadtree.server.proto.StoredRules;
-import io.nomadtree.server.rules.RuleCommits;
 import io.nomadtree.core.Claims;
 import io.nomadtree.protocol.Claim;
 import io.nomadtree.protocol.Transaction;
@@ -15,10 +11,14 @@ import io.nomadtree.server.proto.BackupResponse;
 import io.nomadtree.server.proto.GrantSet;
 import io.nomadtree.server.proto.ShardRequest;
 import io.nomadtree.server.proto.StoredChunk;
+import io.nomadtree.server.proto.StoredRules;
 import io.nomadtree.server.proto.StoredTransaction;
 import io.nomadtree.server.proto.UploadRequest;
 import io.nomadtree.server.rpc.ShardRouter;
+import io.nomadtree.server.rules.RuleCommits;
 import io.nomadtree.server.shard.TransactionStore;
+import io.nomadtree.server.storage.Messages;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Uploads a chunk of a restore's tail as its author would resend it. */
@@ -67,7 +67,8 @@ public final class TailUpload {
   private static CompletableFuture<Void> installRules(
       ShardRouter router, StoredChunk chunk, List<Verdict> verdicts) {
     StoredRules rules =
-        !verdicts.isEmpty() && Messages.parse(GrantSet.parser(), chunk.getGrants()).getAdministrator()
+        !verdicts.isEmpty()
+                && Messages.parse(GrantSet.parser(), chunk.getGrants()).getAdministrator()
             ? RuleCommits.parseRules(chunk.getTransactions(0), verdicts.getFirst())
             : null;
     return rules == null

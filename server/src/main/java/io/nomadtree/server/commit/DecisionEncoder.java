@@ -153,7 +153,8 @@ final class DecisionEncoder {
         stored.setGrants(grants);
         grantByteCount += grants.size();
       }
-      if (outcome.verdict().getStatus() != VerdictStatus.COMMITTED && isPinnedFirstAttempt(outcome)) {
+      if (outcome.verdict().getStatus() != VerdictStatus.COMMITTED
+          && isPinnedFirstAttempt(outcome)) {
         stored.setPinnedBase(outcome.queued().base());
       }
       chunk.addTransactions(stored);

@@ -1,7 +1,5 @@
 package io.nomadtree.server.commit;
 
-import org.jspecify.annotations.Nullable;
-import java.util.ArrayList;
 import com.google.protobuf.ByteString;
 import io.nomadtree.core.Timestamps;
 import io.nomadtree.server.auth.Grants;
@@ -9,7 +7,9 @@ import io.nomadtree.server.proto.DeviceRecord;
 import io.nomadtree.server.proto.DeviceRecordOrBuilder;
 import io.nomadtree.server.proto.RecordedGrants;
 import io.nomadtree.server.proto.UploadRequest;
+import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Maintains which bases each {@link RecordedGrants} of a device covers.

@@ -1,13 +1,12 @@
 package io.nomadtree.server.office;
 
-import org.jspecify.annotations.Nullable;
-import io.nomadtree.server.proto.AuthorPin;
 import com.google.protobuf.ByteString;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.protocol.TransactionRecord;
 import io.nomadtree.server.auth.Principal;
 import io.nomadtree.server.commit.GrantHistory;
+import io.nomadtree.server.proto.AuthorPin;
 import io.nomadtree.server.proto.DeviceRecord;
 import io.nomadtree.server.proto.GrantSet;
 import io.nomadtree.server.proto.InspectionRequest;
@@ -17,6 +16,7 @@ import io.nomadtree.server.proto.StoredTransaction;
 import io.nomadtree.server.storage.Messages;
 import java.util.Collection;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The grants and roles of the office's retries: the newest that the author's store has presented. A
@@ -103,6 +103,7 @@ record RetryAuthority(ByteString grants, long timestamp, @Nullable AuthorPin pin
             parsed.getAddPathsList(),
             parsed.getRolesList(),
             /* isDelegate= */ true,
-            List.copyOf(chosenNodes), pin));
+            List.copyOf(chosenNodes),
+            pin));
   }
 }

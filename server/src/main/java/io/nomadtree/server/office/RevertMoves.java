@@ -64,7 +64,8 @@ final class RevertMoves {
   @Nullable Obstacle findObstacle() {
     Set<NodeId> candidates = new LinkedHashSet<>(presentParents.keySet());
     candidates.addAll(committedParents.keySet());
-    candidates.removeIf(node -> Objects.equals(committedParents.get(node), presentParents.get(node)));
+    candidates.removeIf(
+        node -> Objects.equals(committedParents.get(node), presentParents.get(node)));
     candidates.forEach(node -> detector.expectFact(createFact(Kind.PARENT, node)));
     for (NodeId node : candidates) {
       if (detector.hasWriterWithAddition(createFact(Kind.PARENT, node))) {

@@ -1,28 +1,20 @@
 package io.nomadtree.server.office;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import io.nomadtree.server.rules.RuleCommits;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.google.protobuf.ByteString;
-import io.nomadtree.core.Hashes;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.core.Timestamps;
 import io.nomadtree.core.TransactionIds;
 import io.nomadtree.core.Values;
 import io.nomadtree.core.rules.CompiledRules;
-import io.nomadtree.protocol.CommittedOperation;
 import io.nomadtree.protocol.Ensure;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.Expect;
 import io.nomadtree.protocol.Metadata;
 import io.nomadtree.protocol.Operation;
-import io.nomadtree.protocol.OperationKind;
 import io.nomadtree.protocol.Rename;
 import io.nomadtree.protocol.RuleSet;
 import io.nomadtree.protocol.SetField;
-import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.protocol.Value;
 import io.nomadtree.protocol.Verdict;
@@ -33,6 +25,7 @@ import io.nomadtree.server.json.Json;
 import io.nomadtree.server.proto.InspectionRequest;
 import io.nomadtree.server.proto.StoredRules;
 import io.nomadtree.server.proto.StoredTransaction;
+import io.nomadtree.server.rules.RuleCommits;
 import io.nomadtree.server.rules.RuleParser;
 import io.nomadtree.server.shard.InstalledRules;
 import io.nomadtree.server.shard.TransactionStore;
@@ -120,7 +113,8 @@ final class RuleRequests {
   }
 
   /** A restore can leave the shards with a newer version than the tree. */
-  private static void uploadDocument(ClusterAccess cluster, TransactionId id, String document, IdempotencyKeys keys) {
+  private static void uploadDocument(
+      ClusterAccess cluster, TransactionId id, String document, IdempotencyKeys keys) {
     int installedVersion = getNewest(listInstalled(cluster)).getRules().getVersion();
     DraftTree tree = new DraftTree(new SnapshotTree(cluster, cluster.getLatestTimestamp()));
     ServerDraft draft = new ServerDraft(cluster, id, tree);
@@ -142,7 +136,8 @@ final class RuleRequests {
                 Ensure.newBuilder().setParent(NodeId.ROOT.toBytes()).setName(RuleParser.NODE_NAME))
             .build());
     Value stored =
-        Objects.requireNonNullElse(tree.findValue(RuleParser.NODE, RuleCommits.VERSION_FIELD), Values.ABSENT);
+        Objects.requireNonNullElse(
+            tree.findValue(RuleParser.NODE, RuleCommits.VERSION_FIELD), Values.ABSENT);
     int version = 1 + Math.max(installedVersion, parseStoredVersion(stored, installedVersion));
     draft.append(
         Operation.newBuilder()
@@ -152,7 +147,8 @@ final class RuleRequests {
                     .setField(RuleCommits.VERSION_FIELD)
                     .setEquals(stored))
             .build());
-    draft.append(createSet(RuleCommits.VERSION_FIELD, Values.ofDecimal(BigDecimal.valueOf(version))));
+    draft.append(
+        createSet(RuleCommits.VERSION_FIELD, Values.ofDecimal(BigDecimal.valueOf(version))));
     draft.append(createSet(RuleCommits.DOCUMENT_FIELD, Values.ofText(document)));
     Metadata metadata = RuleCommits.createMetadata(id, document, keys.loadHmac(cluster));
     cluster

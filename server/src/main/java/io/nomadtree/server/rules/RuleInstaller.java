@@ -68,7 +68,8 @@ public final class RuleInstaller {
           start();
         },
         error -> {
-          LOGGER.warn("Postponing the check that all shards have the rules: {}", error.getMessage());
+          LOGGER.warn(
+              "Postponing the check that all shards have the rules: {}", error.getMessage());
           leadership.schedule(this::checkTree, RETRY_DELAY_MILLIS);
         });
   }

@@ -1,6 +1,5 @@
 package io.nomadtree.server.sync;
 
-import io.nomadtree.server.rules.RuleInstaller;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.protocol.ArchiveStatus;
@@ -44,6 +43,7 @@ import io.nomadtree.server.retention.RetentionPolicy;
 import io.nomadtree.server.retry.RetryService;
 import io.nomadtree.server.rpc.Futures;
 import io.nomadtree.server.rpc.ShardRouter;
+import io.nomadtree.server.rules.RuleInstaller;
 import io.nomadtree.server.rules.SourceCache;
 import io.nomadtree.server.runtime.MemoryAccount;
 import io.nomadtree.server.runtime.MemoryBudget;

@@ -73,7 +73,10 @@ final class RevertScriptTest {
   void sparesAnAmountThatHasMovedToAnotherAccount(String change, String movedPath) {
     createAccounts();
     JsonNode id = commit(change, formatAdd("/west/a", 50));
-    commit(formatMove("/west/a" + movedPath, "/west/b"), formatAdd("/west/a", -50), formatAdd("/west/b", 50));
+    commit(
+        formatMove("/west/a" + movedPath, "/west/b"),
+        formatAdd("/west/a", -50),
+        formatAdd("/west/b", 50));
 
     JsonNode result = revert(id);
 
@@ -85,7 +88,10 @@ final class RevertScriptTest {
   void sparesAMovedAmountWhoseSumIsInAnotherSubtree() {
     createAccounts();
     JsonNode id = commit(formatAdd("/west/a/site/4711", 50), formatAdd("/ledger/a", 50));
-    commit(formatMove("/west/a/site", "/west/b"), formatAdd("/ledger/a", -50), formatAdd("/ledger/b", 50));
+    commit(
+        formatMove("/west/a/site", "/west/b"),
+        formatAdd("/ledger/a", -50),
+        formatAdd("/ledger/b", 50));
 
     assertThat(revert(id).get("outcome").textValue()).isEqualTo("unchanged");
   }
@@ -105,7 +111,10 @@ final class RevertScriptTest {
   void revertsAnOrderWhoseWholeAccountHasBeenReassigned() {
     createAccounts();
     JsonNode id =
-        commit("{'op':'insert','parent':'/west/a/site'}", formatAdd("/west/a", 50), formatAdd("/ledger", 50));
+        commit(
+            "{'op':'insert','parent':'/west/a/site'}",
+            formatAdd("/west/a", 50),
+            formatAdd("/ledger", 50));
     commit(formatMove("/west/a", "/east"));
 
     assertThat(revert(id).get("outcome").textValue()).isEqualTo("reverted");
@@ -114,7 +123,16 @@ final class RevertScriptTest {
   private void createAccounts() {
     simulation.runFor(20_000);
     commit(
-        Stream.of("/west", "/east", "/ledger", "/ledger/a", "/ledger/b", "/west/a", "/west/b", "/west/a/site", "/west/a/site/4711")
+        Stream.of(
+                "/west",
+                "/east",
+                "/ledger",
+                "/ledger/a",
+                "/ledger/b",
+                "/west/a",
+                "/west/b",
+                "/west/a/site",
+                "/west/a/site/4711")
             .map(
                 path ->
                     "{'op':'insert','parent':'%s','name':'%s','placement':'spread'}"

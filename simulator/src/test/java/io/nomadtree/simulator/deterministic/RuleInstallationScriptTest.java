@@ -33,7 +33,8 @@ final class RuleInstallationScriptTest extends ArchiveRestoreTestBase {
                         .getRequest()
                         .getInspection()
                         .hasInstallRules());
-    CompletableFuture<JsonNode> request = send(cluster, 3, "POST /v1/rules/set", RULES.formatted(0));
+    CompletableFuture<JsonNode> request =
+        send(cluster, 3, "POST /v1/rules/set", RULES.formatted(0));
     simulation.runFor(500);
     assertThat(request).isNotDone();
     assertThat(call("GET /v1/tree", "{'node':'/.rules'}").at("/node/fields/version").intValue())
@@ -85,7 +86,8 @@ final class RuleInstallationScriptTest extends ArchiveRestoreTestBase {
   }
 
   private JsonNode sell(int count) {
-    return transact("{'op':'add','node':'/stock','field':'available','delta':%d}".formatted(-count));
+    return transact(
+        "{'op':'add','node':'/stock','field':'available','delta':%d}".formatted(-count));
   }
 
   private JsonNode transact(String operations) {
