@@ -268,6 +268,7 @@ class BulkActionsTest extends OfficeTestBase {
 
   @Test
   void retryFollowsAnAccountThatHasMovedOutOfTheAuthorsGrants() {
+    rep.sync(SYNC_TIMEOUT);
     queueOrder("late", order -> order.add(acme, "stock", -9, Bounds.atLeast(0)));
     queueOrder("amended", order -> order.add(order.resolve(topPath + "/west/acme/late"), "n", 1));
     admin.commit(formatSet("~/west/acme", "stock", 0), formatMove("~/west/acme", "~/east"));

@@ -104,6 +104,8 @@ class InboxRetryTest extends OfficeTestBase {
     queueLine("2", tx -> tx.set(acme, "phone", "none"));
     refuseOrderAndRestock();
     admin.commit(formatMove("~/west/acme", "~/east"));
+    // Until its pin ends, the author's grants follow the account.
+    admin.post("/v1/devices/update", "{'subject':'%swest','action':'RETIRE'}", testName);
     String forbidden = retry(order).at("/verdicts/0/transaction").textValue();
 
     assertThat(listOutcomes(retry(forbidden)))
