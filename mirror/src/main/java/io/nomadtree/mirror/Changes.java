@@ -1,6 +1,8 @@
 package io.nomadtree.mirror;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.nomadtree.server.json.Json;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -16,7 +18,11 @@ import org.jspecify.annotations.Nullable;
  * then removes subtrees, so a write after a removal begins a new batch.
  */
 final class Changes {
+  /** Of the values and names. One row can exceed it. */
+  static final int MAX_BATCH_BYTES = 8 << 20;
+
   private static final int MAX_ROW_COUNT = 50_000;
+  private static final int SHORT_VALUE_BYTES = 16;
 
   /** Where a node is. {@code name} is null for an unnamed node, and {@code parent} for the root. */
   record Position(String id, @Nullable String parent, @Nullable String name, List<String> names) {}
@@ -47,6 +53,7 @@ final class Changes {
 
   private final Set<String> removedIds = new LinkedHashSet<>();
   private int rowCount;
+  private long byteCount;
 
   Changes(Mapping mapping, RowWriter writer) {
     this.mapping = mapping;
@@ -64,13 +71,32 @@ final class Changes {
       }
     }
     for (int index = 0; index < changesByTable.size(); index++) {
-      if (mapping.getTables().get(index).matchesPath(position.names)) {
+      Table table = mapping.getTables().get(index);
+      if (table.matchesPath(position.names)) {
         rowCount++;
+        position.names.forEach(name -> byteCount += name.length());
+        JsonNode mappedFields = fields == null ? null : selectFields(table, fields);
         changesByTable
             .get(index)
-            .putIfAbsent(position.id, new RowChange(position, fields, new ArrayList<>(0)));
+            .putIfAbsent(position.id, new RowChange(position, mappedFields, new ArrayList<>(0)));
       }
     }
+  }
+
+  private JsonNode selectFields(Table table, JsonNode fields) {
+    ObjectNode selected = Json.createObject();
+    for (Table.Column column : table.columns()) {
+      JsonNode value = fields.get(column.field());
+      if (value != null) {
+        selected.set(column.field(), value);
+        countBytes(value);
+      }
+    }
+    return selected;
+  }
+
+  private void countBytes(JsonNode value) {
+    byteCount += value.isTextual() ? value.textValue().length() : SHORT_VALUE_BYTES;
   }
 
   void writeField(String id, List<String> names, Row.FieldWrite write) throws SQLException {
@@ -79,6 +105,7 @@ final class Changes {
       if (table.matchesPath(names) && hasField(table, write.field())) {
         prepareWrite();
         rowCount++;
+        countBytes(write.operand());
         changesByTable
             .get(index)
             .computeIfAbsent(id, _ -> new RowChange(null, null, new ArrayList<>()))
@@ -103,7 +130,9 @@ final class Changes {
   }
 
   private void prepareWrite() throws SQLException {
-    if (!removedIds.isEmpty() || rowCount + parentsById.size() >= MAX_ROW_COUNT) {
+    if (!removedIds.isEmpty()
+        || rowCount + parentsById.size() >= MAX_ROW_COUNT
+        || byteCount >= MAX_BATCH_BYTES) {
       flush();
     }
   }
@@ -121,5 +150,6 @@ final class Changes {
     ensuredLinks.clear();
     removedIds.clear();
     rowCount = 0;
+    byteCount = 0;
   }
 }

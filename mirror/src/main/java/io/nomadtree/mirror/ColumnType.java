@@ -13,10 +13,7 @@ import java.util.Locale;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The SQL type of a column. A <em>cell</em> is a value in PostgreSQL's text format. A conversion
- * never yields a cell that PostgreSQL rejects, since one bad value would stop the mirror for ever.
- */
+/** The SQL type of a column. A <em>cell</em> is a value in PostgreSQL's text format. */
 enum ColumnType {
   TEXT,
   NUMERIC,
@@ -47,7 +44,11 @@ enum ColumnType {
                 ? Long.toString(new BigDecimal(text).longValueExact())
                 : null;
         case BOOLEAN -> text.equals("true") || text.equals("false") ? text : null;
-        case DATE -> isSupportedYear(LocalDate.parse(text).getYear()) ? text : null;
+        case DATE -> {
+          LocalDate date = LocalDate.parse(text);
+          // The parser also takes a year with a sign and leading zeros.
+          yield isSupportedYear(date.getYear()) && date.toString().equals(text) ? text : null;
+        }
         case TIMESTAMPTZ -> {
           OffsetDateTime time = OffsetDateTime.parse(text).withOffsetSameInstant(ZoneOffset.UTC);
           yield isSupportedYear(time.getYear()) ? time.toInstant().toString() : null;

@@ -10,10 +10,12 @@ final class CopyWriter {
   private static final int PART_CHARS = 32 << 10;
 
   private final CopyIn copy;
+  private final ConnectionWatchdog watchdog;
   private final StringBuilder text = new StringBuilder();
 
-  CopyWriter(CopyIn copy) {
+  CopyWriter(CopyIn copy, ConnectionWatchdog watchdog) {
     this.copy = copy;
+    this.watchdog = watchdog;
   }
 
   /** {@code id} is the first cell. */
@@ -53,12 +55,12 @@ final class CopyWriter {
 
   void finish() throws SQLException {
     sendText();
-    copy.endCopy();
+    watchdog.runCall(copy::endCopy);
   }
 
   private void sendText() throws SQLException {
     byte[] bytes = text.toString().getBytes(StandardCharsets.UTF_8);
     text.setLength(0);
-    copy.writeToCopy(bytes, 0, bytes.length);
+    watchdog.runStatements(() -> copy.writeToCopy(bytes, 0, bytes.length));
   }
 }

@@ -4,13 +4,16 @@ import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyManager;
 
 /** One connection to PostgreSQL. Each parameter is an array of texts. Not thread-safe. */
 final class Database implements AutoCloseable {
@@ -19,26 +22,47 @@ final class Database implements AutoCloseable {
   /** Comparing bytes is several times as fast as comparing by a locale. */
   static final String ID_TYPE = "text COLLATE \"C\"";
 
+  private static final String LOCK_TIMEOUT_STATE = "55P03";
+
   /**
    * Lost connections, rollbacks, exhausted resources, shutdowns, a read-only standby, and the
    * timeouts of an idle transaction and of a lock.
    */
   private static final List<String> TRANSIENT_STATES =
-      List.of("08", "40", "53", "57", "25006", "25P03", "55P03");
+      List.of("08", "40", "53", "57", "25006", "25P03", LOCK_TIMEOUT_STATE);
+
+  /** Data exceptions, and exceeded limits such as that of an index's entry. */
+  private static final List<String> REJECTION_STATES = List.of("22", "54");
+
+  private static final Duration CALL_CHECK_INTERVAL = Duration.ofSeconds(30);
+
+  /** New readers queue behind an alteration that waits for a lock. */
+  private static final Duration ALTERATION_LOCK_TIMEOUT = Duration.ofMillis(200);
+
+  interface Statements {
+    void execute() throws SQLException;
+  }
 
   private final Connection connection;
   private final String schema;
+  private final Consumer<String> problemListener;
+  private final ConnectionWatchdog watchdog;
 
-  Database(DatabaseAddress address) throws SQLException {
+  Database(DatabaseAddress address, Consumer<String> problemListener) throws SQLException {
+    this.problemListener = problemListener;
     schema = address.getSchema();
     connection = address.openConnection();
     connection.setAutoCommit(false);
+    watchdog = new ConnectionWatchdog(address, connection, CALL_CHECK_INTERVAL);
   }
 
   /** Returns whether a new connection can succeed where {@code failure} has occurred. */
   static boolean isTransient(SQLException failure) {
-    String state = String.valueOf(failure.getSQLState());
-    return TRANSIENT_STATES.stream().anyMatch(state::startsWith);
+    return hasState(failure, TRANSIENT_STATES);
+  }
+
+  private static boolean hasState(SQLException failure, List<String> prefixes) {
+    return prefixes.stream().anyMatch(String.valueOf(failure.getSQLState())::startsWith);
   }
 
   /** {@code name} has passed {@link Mapping#checkIdentifier}. */
@@ -65,7 +89,7 @@ final class Database implements AutoCloseable {
   void execute(String statement, List<? extends Collection<? extends @Nullable String>> arrays)
       throws SQLException {
     try (PreparedStatement prepared = prepareStatement(statement, arrays)) {
-      prepared.execute();
+      watchdog.runCall(prepared::execute);
     }
   }
 
@@ -74,7 +98,7 @@ final class Database implements AutoCloseable {
       throws SQLException {
     List<@Nullable String[]> rows = new ArrayList<>();
     try (PreparedStatement prepared = prepareStatement(query, arrays);
-        ResultSet result = prepared.executeQuery()) {
+        ResultSet result = watchdog.runCall(prepared::executeQuery)) {
       int columnCount = result.getMetaData().getColumnCount();
       while (result.next()) {
         @Nullable String[] cells = new String[columnCount];
@@ -87,6 +111,43 @@ final class Database implements AutoCloseable {
     return rows;
   }
 
+  /**
+   * Returns false, and undoes the {@code statements}, if PostgreSQL rejects one of their values.
+   */
+  boolean tryValues(Statements statements) throws SQLException {
+    return tryStatements(statements, REJECTION_STATES);
+  }
+
+  /**
+   * Runs {@code statements}, which exclude readers until the commit, once none uses their tables.
+   */
+  void alterTables(List<String> statements) throws SQLException, InterruptedException {
+    String script =
+        "SET LOCAL lock_timeout = %d; %s; SET LOCAL lock_timeout TO DEFAULT"
+            .formatted(ALTERATION_LOCK_TIMEOUT.toMillis(), String.join("; ", statements));
+    while (!statements.isEmpty()
+        && !tryStatements(() -> execute(script), List.of(LOCK_TIMEOUT_STATE))) {
+      problemListener.accept("waiting until no query uses the tables that it must alter");
+      Thread.sleep(ALTERATION_LOCK_TIMEOUT);
+    }
+  }
+
+  private boolean tryStatements(Statements statements, List<String> failureStates)
+      throws SQLException {
+    execute("SAVEPOINT attempt");
+    try {
+      statements.execute();
+    } catch (SQLException e) {
+      if (!hasState(e, failureStates)) {
+        throw e;
+      }
+      execute("ROLLBACK TO attempt; RELEASE attempt");
+      return false;
+    }
+    execute("RELEASE attempt");
+    return true;
+  }
+
   /** Returns whether {@code condition} is true. */
   boolean evaluateCondition(String condition) throws SQLException {
     return Stream.of(queryRows("SELECT " + condition, List.of()).getFirst()).anyMatch("t"::equals);
@@ -95,17 +156,16 @@ final class Database implements AutoCloseable {
   /** The connection can do nothing else until the result is finished. */
   CopyWriter beginCopy(String qualifiedTable, List<String> columnNames) throws SQLException {
     String columns = columnNames.stream().map(Database::quote).collect(Collectors.joining(", "));
-    return new CopyWriter(
-        connection
-            .unwrap(PGConnection.class)
-            .getCopyAPI()
-            .copyIn("COPY %s (%s) FROM STDIN".formatted(qualifiedTable, columns)));
+    String statement =
+        watchdog.addTags("COPY %s (%s) FROM STDIN".formatted(qualifiedTable, columns));
+    CopyManager copies = connection.unwrap(PGConnection.class).getCopyAPI();
+    return new CopyWriter(watchdog.runCall(() -> copies.copyIn(statement)), watchdog);
   }
 
   private PreparedStatement prepareStatement(
       String statement, List<? extends Collection<? extends @Nullable String>> arrays)
       throws SQLException {
-    PreparedStatement prepared = connection.prepareStatement(statement);
+    PreparedStatement prepared = connection.prepareStatement(watchdog.addTags(statement));
     for (int index = 0; index < arrays.size(); index++) {
       prepared.setArray(
           index + 1, connection.createArrayOf("text", arrays.get(index).toArray(new String[0])));
@@ -114,12 +174,14 @@ final class Database implements AutoCloseable {
   }
 
   void commit() throws SQLException {
-    connection.commit();
+    watchdog.runStatements(connection::commit);
   }
 
   /** Rolls back what is not committed. */
   @Override
   public void close() throws SQLException {
-    connection.close();
+    try (watchdog) {
+      watchdog.runStatements(connection::close);
+    }
   }
 }

@@ -17,6 +17,8 @@ public final class DatabaseAddress {
       Pattern.compile(
           "(?:jdbc:)?postgres(?:ql)?://(?:(?<user>[^:@/]*)(?::(?<password>[^/]*))?@)?(?<rest>[^@/]+/[^?]+(?:\\?.*)?)");
 
+  private static final int LOGIN_TIMEOUT_SECONDS = 30;
+
   private final String jdbcUrl;
   private final Properties properties = new Properties();
   private final String schema;
@@ -43,6 +45,7 @@ public final class DatabaseAddress {
     }
     properties.setProperty("ApplicationName", "nomadtree mirror");
     properties.setProperty("tcpKeepAlive", "true");
+    properties.setProperty("loginTimeout", Integer.toString(LOGIN_TIMEOUT_SECONDS));
   }
 
   private static String decodePart(String text) {

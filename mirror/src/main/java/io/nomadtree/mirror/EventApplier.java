@@ -11,9 +11,9 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Translates the events of one SQL transaction into {@link Changes}. A move or a rename can change
- * the tables and the columns of a whole subtree. So its rows are removed, and copied again at the
- * last event's timestamp.
+ * Translates events into {@link Changes}. A move or a rename can change the tables and the columns
+ * of a whole subtree. So its rows are removed, and copied again at the end of that event. The paths
+ * of two events cannot be compared, because an erasure can rewrite the names between them.
  */
 final class EventApplier {
   private final Mapping mapping;
@@ -29,7 +29,7 @@ final class EventApplier {
     this.copier = copier;
   }
 
-  void applyEvent(FeedPage.Event event) throws SQLException, IOException {
+  void applyEvent(FeedPage.Event event) throws SQLException, IOException, InterruptedException {
     List<Effect> effects = event.effects();
     for (int start = 0, end = 0; start < effects.size(); start = end) {
       int operationIndex = effects.get(start).operationIndex();
@@ -45,21 +45,23 @@ final class EventApplier {
         }
       }
     }
-  }
-
-  /** Writes all changes. {@code timestamp} is that of the last event. */
-  void finishBatch(String timestamp) throws SQLException, IOException, InterruptedException {
     for (Effect move : movesByPath.values()) {
-      copier.copySubtree(move.node(), move.names(), timestamp);
+      copier.copySubtree(move.node(), move.names(), event.timestamp());
     }
     movesByPath.clear();
+  }
+
+  void finishBatch() throws SQLException {
     changes.flush();
   }
 
   private void applyWrite(Effect effect, String path) throws SQLException, IOException {
     // The feed abbreviates some paths of over 65,536 characters, which only "**" can match.
-    if (!path.startsWith("/") && mapping.getTables().stream().anyMatch(Table::isRecursive)) {
-      throw new IOException("the path of " + path + " is too long for the feed; use --recopy");
+    if (!path.startsWith("/")) {
+      if (mapping.getTables().stream().anyMatch(Table::isRecursive)) {
+        throw new StaleTablesException("the feed has abbreviated the path of a mirrored node");
+      }
+      return;
     }
     switch (effect.kind()) {
       case "delete", "merge" -> {}

@@ -12,8 +12,9 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** What the mirror uses of one page of the feed. */
-record FeedPage(Position position, String clusterId, String epoch, List<Event> events) {
+/** What the mirror uses of one page of the feed, whose JSON has {@code byteCount} bytes. */
+record FeedPage(
+    Position position, String clusterId, String epoch, List<Event> events, long byteCount) {
   record Position(String cursor, boolean hasMore) {}
 
   record Event(String timestamp, String time, List<Effect> effects) {}
@@ -44,6 +45,7 @@ record FeedPage(Position position, String clusterId, String epoch, List<Event> e
     String clusterId = null;
     String epoch = null;
     List<Event> events = new ArrayList<>();
+    long byteCount;
     try (JsonParser parser = Json.createParser(text)) {
       parser.nextToken();
       for (String key; (key = moveToValue(parser)) != null; ) {
@@ -63,6 +65,7 @@ record FeedPage(Position position, String clusterId, String epoch, List<Event> e
           default -> parser.skipChildren();
         }
       }
+      byteCount = parser.currentLocation().getByteOffset();
     }
     if (cursor == null || hasMore == null || epoch == null) {
       throw new IOException("a page of the feed lacks cursor, hasMore or epoch");
@@ -70,7 +73,7 @@ record FeedPage(Position position, String clusterId, String epoch, List<Event> e
     if (clusterId == null) {
       throw new IOException("a page of the feed lacks clusterId; upgrade all nodes to 0.5.0");
     }
-    return new FeedPage(new Position(cursor, hasMore), clusterId, epoch, events);
+    return new FeedPage(new Position(cursor, hasMore), clusterId, epoch, events, byteCount);
   }
 
   private static Event parseEvent(JsonParser parser) throws IOException {

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -30,19 +31,16 @@ public final class Mirror {
   /** A mirror that is behind shares one SQL transaction among so many pages of the feed. */
   private static final int MAX_PAGES_PER_TRANSACTION = 3;
 
-  /** The tables need a new snapshot, although the feed continues. */
-  private static final class StaleTablesException extends IOException {
-    private static final long serialVersionUID = 1;
-
-    StaleTablesException(String message) {
-      super(message);
-    }
-  }
+  /** A transaction that has so many bytes of the feed takes no further page. */
+  private static final int MAX_TRANSACTION_BYTES = 32 << 20;
 
   /** Another mirror has committed since this one read the state. */
   private static final class StaleStateException extends IOException {
     private static final long serialVersionUID = 1;
   }
+
+  /** {@code commitTime} is that of its last event, or null if it has none. */
+  private record AppliedBatch(Schema.State state, @Nullable String commitTime) {}
 
   private final ClusterEndpoint cluster;
   private final Mapping mapping;
@@ -89,7 +87,7 @@ public final class Mirror {
   public void run(boolean replacesTables) throws IOException, SQLException, InterruptedException {
     this.replacesTables = replacesTables;
     while (true) {
-      try (Database database = new Database(address)) {
+      try (Database database = new Database(address, this::reportProblem)) {
         hasReachedDatabase = true;
         runSession(database);
         return;
@@ -128,33 +126,77 @@ public final class Mirror {
       Thread.sleep(RETRY_DELAY);
     }
     FeedPage latestPage = readFeedPage(client, "latest");
+    while (!prepareTables(schema, client, latestPage)) {
+      database.commit();
+    }
+    staleState = null;
+    Changes changes = new Changes(mapping, createWriter(database, (_, column) -> column));
+    followFeed(
+        schema,
+        new EventApplier(mapping, changes, new SubtreeCopier(client, mapping, changes)),
+        latestPage.clusterId());
+  }
+
+  /**
+   * Commits tables that can follow the feed. Returns false if it has only altered them: the caller
+   * then commits, which admits their readers again, and repeats the call.
+   */
+  private boolean prepareTables(Schema schema, JsonClient client, FeedPage latestPage)
+      throws IOException, SQLException, InterruptedException {
+    Database database = schema.database();
     Schema.State stored = schema.lockState();
     state = stored;
     if (stored != null && !replacesTables) {
       checkSameSource(schema, client, stored, latestPage);
     }
-    if (stored != null && stored.clusterId() == null) {
-      schema.upgradeStateTable();
+    if (stored != null && schema.upgradeStateTable()) {
+      return false;
     }
-    Changes changes =
-        new Changes(mapping, new RowWriter(database, mapping, this::reportUnconvertedValue));
-    SubtreeCopier copier = new SubtreeCopier(client, mapping, changes);
-    EventApplier applier = new EventApplier(mapping, changes, copier);
-    if (stored == null || replacesTables || stored.equals(staleState)) {
-      log.accept("copying a snapshot of " + topPath);
-      schema.resetTables(mapping, stored);
-      String timestamp = copier.copySubtree(topPath, mapping.getTopNames(), "latest");
-      // Only a page of the feed has a cursor.
-      List<FeedPage> batch = List.of(readFeedPage(client, timestamp));
-      commitBatch(schema, applier, batch, timestamp, latestPage.clusterId(), latestPage.epoch());
-      replacesTables = false;
-      staleState = null;
-      log.accept("copied the snapshot at timestamp " + timestamp);
-    } else {
+    if (stored != null && !replacesTables && !stored.equals(staleState)) {
+      if (stored.clusterId() == null) {
+        createWriter(database, (_, column) -> column).encodeSourceValues();
+      }
       database.commit();
-      staleState = null;
+      return true;
     }
-    followFeed(schema, applier, latestPage.clusterId());
+    if (stored == null) {
+      schema.createOwnTables(mapping);
+    }
+    TableReplacement replacement =
+        new TableReplacement(
+            database, stored == null ? List.of() : stored.parseTables(), mapping.getTables());
+    if (replacement.addColumns()) {
+      return false;
+    }
+    copySnapshot(schema, client, replacement, latestPage);
+    return true;
+  }
+
+  private void copySnapshot(
+      Schema schema, JsonClient client, TableReplacement replacement, FeedPage latestPage)
+      throws IOException, SQLException, InterruptedException {
+    log.accept("copying a snapshot of " + topPath);
+    replacement.clearTables();
+    Changes changes =
+        new Changes(mapping, createWriter(schema.database(), replacement::getColumnName));
+    SubtreeCopier copier = new SubtreeCopier(client, mapping, changes);
+    String timestamp = copier.copySubtree(topPath, mapping.getTopNames(), "latest");
+    // Only a page of the feed has a cursor.
+    AppliedBatch batch =
+        applyBatch(
+            new EventApplier(mapping, changes, copier),
+            List.of(readFeedPage(client, timestamp)),
+            timestamp,
+            latestPage.clusterId(),
+            latestPage.epoch());
+    replacement.removeFormerColumns();
+    commitBatch(schema, batch);
+    replacesTables = false;
+    log.accept("copied the snapshot at timestamp " + timestamp);
+  }
+
+  private RowWriter createWriter(Database database, BiFunction<Table, String, String> columnNames) {
+    return new RowWriter(database, mapping, columnNames, this::reportUnconvertedValue);
   }
 
   private JsonClient createClient() throws IOException, InterruptedException {
@@ -253,14 +295,17 @@ public final class Mirror {
         batch = new ArrayList<>();
         do {
           batch.add(pages.takePage());
-        } while (batch.size() < MAX_PAGES_PER_TRANSACTION && pages.hasQueuedPage());
+        } while (batch.size() < MAX_PAGES_PER_TRANSACTION
+            && batch.stream().mapToLong(FeedPage::byteCount).sum() < MAX_TRANSACTION_BYTES
+            && pages.hasQueuedPage());
         Schema.State expected = Objects.requireNonNull(state);
         if (!expected.equals(schema.lockState())) {
           // A pooler would discard a connection that closes within a transaction.
           schema.database().commit();
           throw new StaleStateException();
         }
-        commitBatch(schema, applier, batch, expected.timestamp(), clusterId, expected.epoch());
+        commitBatch(
+            schema, applyBatch(applier, batch, expected.timestamp(), clusterId, expected.epoch()));
       } while (isFollowing || batch.getLast().position().hasMore());
     }
   }
@@ -268,13 +313,8 @@ public final class Mirror {
   /**
    * Applies {@code batch} to rows that equal the tree of that cluster and epoch at {@code start}.
    */
-  private void commitBatch(
-      Schema schema,
-      EventApplier applier,
-      List<FeedPage> batch,
-      String start,
-      String clusterId,
-      String epoch)
+  private AppliedBatch applyBatch(
+      EventApplier applier, List<FeedPage> batch, String start, String clusterId, String epoch)
       throws IOException, SQLException, InterruptedException {
     Event lastEvent = null;
     for (FeedPage page : batch) {
@@ -289,7 +329,7 @@ public final class Mirror {
       }
     }
     String timestamp = lastEvent == null ? start : lastEvent.timestamp();
-    applier.finishBatch(timestamp);
+    applier.finishBatch();
     Schema.State next =
         new Schema.State(
             mapping.getDocument(),
@@ -297,8 +337,12 @@ public final class Mirror {
             timestamp,
             clusterId,
             epoch);
-    schema.commitState(next, lastEvent == null ? null : lastEvent.time());
-    state = next;
+    return new AppliedBatch(next, lastEvent == null ? null : lastEvent.time());
+  }
+
+  private void commitBatch(Schema schema, AppliedBatch batch) throws SQLException {
+    schema.commitState(batch.state, batch.commitTime);
+    state = batch.state;
     if (!lastProblem.isEmpty() && staleState == null) {
       log.accept("following the feed again");
     }
@@ -316,7 +360,7 @@ public final class Mirror {
   private void reportUnconvertedValue(Table table, Table.Column column) {
     if (reportedColumns.add(table.name() + "." + column.name())) {
       log.accept(
-          "field \"%s\" has a value that is no %s, so %s.%s is NULL there; see source_values"
+          "field \"%s\" has a value that is no %s or that PostgreSQL rejects, so %s.%s is NULL there; see source_values"
               .formatted(column.field(), column.type().getSqlName(), table.name(), column.name()));
     }
   }

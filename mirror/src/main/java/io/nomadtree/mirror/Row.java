@@ -3,6 +3,7 @@ package io.nomadtree.mirror;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.NullNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.node.TextNode;
 import io.nomadtree.core.FieldRules;
 import io.nomadtree.protocol.OperationKind;
 import io.nomadtree.server.json.Json;
@@ -10,6 +11,8 @@ import io.nomadtree.server.json.ValueJson;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
+import java.util.Base64;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +26,9 @@ final class Row {
   interface ConversionListener {
     void onUnconvertedValue(Table table, Table.Column column);
   }
+
+  /** The key of a text with U+0000, which PostgreSQL's operators reject anywhere in a document. */
+  private static final String ENCODED_TEXT_KEY = "base64";
 
   private final Table table;
   private final @Nullable String[] cells;
@@ -54,7 +60,43 @@ final class Row {
     if (index < cells.length) {
       return cells[index];
     }
-    return sourceValues == null || sourceValues.isEmpty() ? null : Json.formatAscii(sourceValues);
+    if (sourceValues == null || sourceValues.isEmpty()) {
+      return null;
+    }
+    ObjectNode encoded = Json.createObject();
+    sourceValues.forEachEntry((name, value) -> encoded.set(name, encodeSourceValue(value)));
+    return Json.formatAscii(encoded);
+  }
+
+  private static JsonNode encodeSourceValue(JsonNode value) {
+    if (!value.isTextual() || value.textValue().indexOf('\0') < 0) {
+      return value;
+    }
+    byte[] bytes = value.textValue().getBytes(StandardCharsets.UTF_8);
+    return Json.createObject().put(ENCODED_TEXT_KEY, Base64.getEncoder().encodeToString(bytes));
+  }
+
+  private static JsonNode decodeSourceValue(JsonNode value) {
+    if (!value.has(ENCODED_TEXT_KEY)) {
+      return value;
+    }
+    byte[] bytes = Base64.getDecoder().decode(value.get(ENCODED_TEXT_KEY).textValue());
+    return TextNode.valueOf(new String(bytes, StandardCharsets.UTF_8));
+  }
+
+  /** Returns a copy that has the values of the columns that {@code filter} selects only as JSON. */
+  Row withholdCells(IntPredicate filter) {
+    Row copy = new Row(table);
+    ObjectNode values = sourceValues == null ? Json.createObject() : sourceValues.deepCopy();
+    copy.sourceValues = values;
+    for (int index = 0; index < cells.length; index++) {
+      if (cells[index] != null && filter.test(index)) {
+        values.set(table.columns().get(index).name(), getValue(index));
+      } else {
+        copy.cells[index] = cells[index];
+      }
+    }
+    return copy;
   }
 
   void setFields(JsonNode fields, ConversionListener listener) {
@@ -91,7 +133,7 @@ final class Row {
     JsonNode source = sourceValues == null ? null : sourceValues.get(column.name());
     String cell = cells[index];
     if (source != null) {
-      return source;
+      return decodeSourceValue(source);
     }
     return cell == null ? NullNode.getInstance() : column.type().restoreValue(cell);
   }

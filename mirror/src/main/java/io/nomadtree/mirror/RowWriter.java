@@ -2,25 +2,31 @@ package io.nomadtree.mirror;
 
 import io.nomadtree.mirror.Changes.Position;
 import io.nomadtree.mirror.Changes.RowChange;
+import io.nomadtree.mirror.TableRows.NewRow;
+import io.nomadtree.mirror.TableRows.StoredRow;
 import java.sql.SQLException;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.stream.Collectors;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The statements for a batch of {@link Changes}. The table of <em>links</em> has the parent of each
  * node that has no row, but can have rows below it. So the column {@code parent_id} of all tables
  * together leads from a node to those rows and back.
+ *
+ * @param columnNames maps a table and the name of its column in the mapping to the present name
  */
-record RowWriter(Database database, Mapping mapping, Row.ConversionListener listener) {
+record RowWriter(
+    Database database,
+    Mapping mapping,
+    BiFunction<Table, String, String> columnNames,
+    Row.ConversionListener listener) {
   /** None of the links exists. */
   void insertLinks(Map<String, @Nullable String> parentsById) throws SQLException {
     if (!parentsById.isEmpty()) {
@@ -47,115 +53,78 @@ record RowWriter(Database database, Mapping mapping, Row.ConversionListener list
   void writeRows(
       Table table, Map<String, RowChange> changesById, Map<String, @Nullable String> knownParents)
       throws SQLException {
-    Map<String, Row> storedRows =
-        loadRows(
-            table,
-            changesById.keySet().stream()
-                .filter(id -> Objects.requireNonNull(changesById.get(id)).fields() == null)
-                .toList());
+    TableRows rows = getRows(table);
+    Set<String> storedIds = new HashSet<>();
+    rows.loadRows(
+        changesById.keySet().stream()
+            .filter(id -> Objects.requireNonNull(changesById.get(id)).fields() == null)
+            .toList(),
+        batch -> {
+          List<StoredRow> updatedRows = new ArrayList<>();
+          for (StoredRow stored : batch) {
+            storedIds.add(stored.id());
+            RowChange change = Objects.requireNonNull(changesById.get(stored.id()));
+            if (!change.writes().isEmpty()) {
+              applyChange(change, stored.row());
+              updatedRows.add(stored);
+            }
+          }
+          rows.updateRows(updatedRows);
+        });
     List<RowChange> insertions = new ArrayList<>();
-    Map<String, Row> updatedRows = new LinkedHashMap<>();
     changesById.forEach(
         (id, change) -> {
-          Row row = storedRows.get(id);
-          if (row == null && change.position() != null) {
+          if (change.position() != null && !storedIds.contains(id)) {
             insertions.add(change);
-          } else if (row != null && !change.writes().isEmpty()) {
-            updatedRows.put(id, applyChange(change, row));
           }
         });
-    updateRows(table, updatedRows);
-    insertRows(table, insertions, knownParents);
+    loadAncestors(table, insertions, knownParents);
+    rows.insertRows(insertions, insertion -> createRow(table, insertion, knownParents));
   }
 
-  private Row applyChange(RowChange change, Row row) {
+  /** Writes the rows again whose {@code source_values} release 0.4.0 has given a U+0000. */
+  void encodeSourceValues() throws SQLException {
+    for (Table table : mapping.getTables()) {
+      String query =
+          "SELECT id FROM %s WHERE strpos(source_values::text, chr(92) || 'u0000') > 0"
+              .formatted(database.qualifyName(table.name()));
+      TableRows rows = getRows(table);
+      rows.loadRows(
+          database.queryRows(query, List.of()).stream()
+              .map(cells -> Objects.requireNonNull(cells[0]))
+              .toList(),
+          rows::updateRows);
+    }
+  }
+
+  private TableRows getRows(Table table) {
+    return new TableRows(database, table, column -> columnNames.apply(table, column), listener);
+  }
+
+  private void applyChange(RowChange change, Row row) {
     if (change.fields() != null) {
       row.setFields(change.fields(), listener);
     }
     for (Row.FieldWrite write : change.writes()) {
       row.applyWrite(write, listener);
     }
-    return row;
   }
 
-  private Map<String, Row> loadRows(Table table, List<String> ids) throws SQLException {
-    Map<String, Row> rowsById = new HashMap<>();
-    if (!ids.isEmpty()) {
-      String columns =
-          table.listValueColumns().stream()
-              .map(column -> Database.quote(column.name()) + "::text")
-              .collect(Collectors.joining(", "));
-      String query =
-          "SELECT %s, id FROM %s WHERE id = ANY (?)"
-              .formatted(columns, database.qualifyName(table.name()));
-      for (@Nullable String[] cells : database.queryRows(query, List.of(ids))) {
-        rowsById.put(Objects.requireNonNull(cells[cells.length - 1]), new Row(table, cells));
-      }
+  private NewRow createRow(
+      Table table, RowChange insertion, Map<String, @Nullable String> knownParents) {
+    Position position = Objects.requireNonNull(insertion.position());
+    List<@Nullable String> cells = new ArrayList<>();
+    cells.add(position.parent());
+    cells.add(position.name());
+    for (Table.Placeholder placeholder : table.placeholders()) {
+      String id = findAncestor(position, placeholder.depth(), knownParents);
+      String name = position.names().get(placeholder.depth() - 1);
+      cells.add(name.startsWith("(") && name.equals("(" + id + ")") ? null : name);
+      cells.add(id);
     }
-    return rowsById;
-  }
-
-  private void updateRows(Table table, Map<String, Row> rowsById) throws SQLException {
-    if (rowsById.isEmpty()) {
-      return;
-    }
-    List<Table.SqlColumn> columns = table.listValueColumns();
-    List<Collection<? extends @Nullable String>> arrays = new ArrayList<>();
-    arrays.add(rowsById.keySet());
-    List<String> assignments = new ArrayList<>();
-    StringBuilder aliases = new StringBuilder("id");
-    for (int index = 0; index < columns.size(); index++) {
-      List<@Nullable String> cells = new ArrayList<>();
-      for (Row row : rowsById.values()) {
-        cells.add(row.getCell(index));
-      }
-      arrays.add(cells);
-      Table.SqlColumn column = columns.get(index);
-      assignments.add(
-          "%s = source.c%d::%s".formatted(Database.quote(column.name()), index, column.type()));
-      aliases.append(", c").append(index);
-    }
-    database.execute(
-        "UPDATE %s target SET %s FROM unnest(?%s) source (%s) WHERE target.id = source.id"
-            .formatted(
-                database.qualifyName(table.name()),
-                String.join(", ", assignments),
-                ", ?".repeat(columns.size()),
-                aliases),
-        arrays);
-  }
-
-  /** It converts the values while PostgreSQL inserts the earlier rows. */
-  private void insertRows(
-      Table table, List<RowChange> insertions, Map<String, @Nullable String> knownParents)
-      throws SQLException {
-    if (insertions.isEmpty()) {
-      return;
-    }
-    loadAncestors(table, insertions, knownParents);
-    int valueCount = table.listValueColumns().size();
-    CopyWriter copy =
-        database.beginCopy(
-            database.qualifyName(table.name()),
-            table.listSqlColumns().stream().map(Table.SqlColumn::name).toList());
-    for (RowChange insertion : insertions) {
-      Position position = Objects.requireNonNull(insertion.position());
-      Row row = applyChange(insertion, new Row(table));
-      copy.beginRow(position.id());
-      copy.appendCell(position.parent());
-      copy.appendCell(position.name());
-      for (Table.Placeholder placeholder : table.placeholders()) {
-        String id = findAncestor(position, placeholder.depth(), knownParents);
-        String name = position.names().get(placeholder.depth() - 1);
-        copy.appendCell(name.startsWith("(") && name.equals("(" + id + ")") ? null : name);
-        copy.appendCell(id);
-      }
-      for (int index = 0; index < valueCount; index++) {
-        copy.appendCell(row.getCell(index));
-      }
-      copy.endRow();
-    }
-    copy.finish();
+    Row row = new Row(table);
+    applyChange(insertion, row);
+    return new NewRow(position.id(), cells, row);
   }
 
   /** Adds the parents up to the first placeholder to {@code knownParents}, a level at a time. */

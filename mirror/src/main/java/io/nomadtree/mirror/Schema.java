@@ -30,7 +30,12 @@ record Schema(Database database) {
       String cursor,
       String timestamp,
       @Nullable String clusterId,
-      String epoch) {}
+      String epoch) {
+    List<Table> parseTables() throws IOException {
+      byte[] document = mappingDocument.getBytes(StandardCharsets.UTF_8);
+      return Mapping.parseDocument(Json.parse(document)).getTables();
+    }
+  }
 
   /**
    * Returns whether another mirror keeps the tables current. That only saves work: a pooler can
@@ -103,47 +108,55 @@ record Schema(Database database) {
     return database.evaluateCondition("to_regclass('%s') IS NOT NULL".formatted(getStateTable()));
   }
 
-  /** Gives the state table of release 0.4.0 today's columns. */
-  void upgradeStateTable() throws SQLException {
-    database.execute("ALTER TABLE %s ADD IF NOT EXISTS cluster_id text".formatted(getStateTable()));
+  /**
+   * Gives the state table of release 0.4.0 today's form. Returns whether it has altered it, which
+   * excludes readers until the commit.
+   */
+  boolean upgradeStateTable() throws SQLException, InterruptedException {
+    String isCurrent =
+        """
+        EXISTS (SELECT FROM pg_class JOIN pg_attribute ON attrelid = oid
+          WHERE oid = '%s'::regclass AND relreplident = 'f' AND attname = 'cluster_id')
+        """;
+    if (database.evaluateCondition(isCurrent.formatted(getStateTable()))) {
+      return false;
+    }
+    database.alterTables(
+        List.of(
+            "ALTER TABLE %s ADD IF NOT EXISTS cluster_id text, REPLICA IDENTITY FULL"
+                .formatted(getStateTable())));
+    return true;
   }
 
   /** Commits the transaction. {@code commitTime} is null if it has applied no event. */
   void commitState(State state, @Nullable String commitTime) throws SQLException {
     database.execute(
         """
-        UPDATE %s SET cursor = a[1], timestamp = a[2], cluster_id = a[3], epoch = a[4],
+        UPDATE %s SET cursor = a[1], timestamp = a[2], cluster_id = a[3], epoch = a[4], mapping = a[6],
           updated_at = clock_timestamp(), last_commit_at = coalesce(a[5]::timestamptz, last_commit_at)
         FROM (SELECT ?) source (a)
         """
             .formatted(getStateTable()),
         List.of(
             Arrays.<@Nullable String>asList(
-                state.cursor, state.timestamp, state.clusterId, state.epoch, commitTime)));
+                state.cursor,
+                state.timestamp,
+                state.clusterId,
+                state.epoch,
+                commitTime,
+                state.mappingDocument)));
     database.commit();
   }
 
-  /** Leaves the empty tables of {@code mapping}, in place of those of {@code stored}. */
-  void resetTables(Mapping mapping, @Nullable State stored) throws SQLException, IOException {
-    if (stored != null && stored.mappingDocument.equals(mapping.getDocument())) {
-      // Unlike TRUNCATE, this lets readers see the former rows until the copy commits.
-      for (Table table : mapping.getTables()) {
-        database.execute("DELETE FROM " + database.qualifyName(table.name()));
-      }
-      database.execute("DELETE FROM " + database.getLinksTable());
-      return;
+  /** Creates the schema with the tables of the state and of the links. */
+  void createOwnTables(Mapping mapping) throws SQLException, IOException {
+    String encoding = database.queryRows("SHOW server_encoding", List.of()).getFirst()[0];
+    // SQL_ASCII stores the bytes of UTF-8 as they are.
+    if (!"UTF8".equals(encoding) && !"SQL_ASCII".equals(encoding)) {
+      throw new IOException(
+          "the database has the encoding %s, which lacks most characters; expected UTF8"
+              .formatted(encoding));
     }
-    if (stored != null) {
-      byte[] document = stored.mappingDocument.getBytes(StandardCharsets.UTF_8);
-      for (Table table : Mapping.parseDocument(Json.parse(document)).getTables()) {
-        database.execute("DROP TABLE IF EXISTS " + database.qualifyName(table.name()));
-      }
-      database.execute("DROP TABLE %s, %s".formatted(database.getLinksTable(), getStateTable()));
-    }
-    createTables(mapping);
-  }
-
-  private void createTables(Mapping mapping) throws SQLException {
     String schema = Database.quote(database.getSchema());
     // IF NOT EXISTS would need the right to create schemas even if it exists.
     if (database.evaluateCondition("to_regnamespace('%s') IS NULL".formatted(schema))) {
@@ -155,22 +168,17 @@ record Schema(Database database) {
           last_commit_at timestamptz, updated_at timestamptz, cluster_id text)
         """
             .formatted(getStateTable()));
+    // A table without a key needs it for its updates once a publication has all tables.
+    database.execute("ALTER TABLE %s REPLICA IDENTITY FULL".formatted(getStateTable()));
     database.execute(
         "INSERT INTO %s (mapping) SELECT unnest(?)".formatted(getStateTable()),
         List.of(List.of(mapping.getDocument())));
     createNodeTable(
         database.getLinksTable(),
         "id %s, parent_id %s".formatted(Database.ID_TYPE, Database.ID_TYPE));
-    for (Table table : mapping.getTables()) {
-      createNodeTable(
-          database.qualifyName(table.name()),
-          table.listSqlColumns().stream()
-              .map(column -> Database.quote(column.name()) + " " + column.type())
-              .collect(Collectors.joining(", ")));
-    }
   }
 
-  private void createNodeTable(String name, String columns) throws SQLException {
+  void createNodeTable(String name, String columns) throws SQLException {
     database.execute("CREATE TABLE %s (%s, PRIMARY KEY (id))".formatted(name, columns));
     database.execute("CREATE INDEX ON %s (parent_id)".formatted(name));
   }

@@ -3,6 +3,7 @@ package io.nomadtree.mirror;
 import io.nomadtree.core.NodeNames;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One table of a {@link Mapping}.
@@ -23,7 +24,12 @@ record Table(
 
   record Column(String name, String field, ColumnType type) {}
 
-  record SqlColumn(String name, String type) {}
+  record SqlColumn(String name, String type) {
+    /** Ignores the collation. */
+    boolean hasType(@Nullable String typeName) {
+      return (type + " ").startsWith(typeName + " ");
+    }
+  }
 
   /** Returns whether the node at {@code names} has a row. */
   boolean matchesPath(List<String> names) {
@@ -46,7 +52,7 @@ record Table(
     return true;
   }
 
-  /** Returns all columns, in the order in which {@link RowWriter} writes a new row. */
+  /** Returns all columns, in the order in which {@link TableRows} writes a new row. */
   List<SqlColumn> listSqlColumns() {
     List<SqlColumn> all = new ArrayList<>();
     all.add(new SqlColumn("id", Database.ID_TYPE));
@@ -64,7 +70,6 @@ record Table(
   List<SqlColumn> listValueColumns() {
     List<SqlColumn> all = new ArrayList<>();
     columns.forEach(column -> all.add(new SqlColumn(column.name, column.type.getSqlName())));
-    // Unlike jsonb, it can hold U+0000.
     all.add(new SqlColumn("source_values", "json"));
     return all;
   }

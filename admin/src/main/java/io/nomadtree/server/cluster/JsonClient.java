@@ -21,6 +21,7 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
+import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,10 +35,11 @@ public final class JsonClient {
   private static final int HEALTH_TIMEOUT_MILLIS = 3_000;
 
   private final List<String> urls;
-  private final AdminClient connections;
+  private final ClusterEndpoint endpoint;
   private final Duration retryTimeout;
   private @Nullable Consumer<Exception> outageListener;
   private volatile int urlIndex;
+  private volatile AdminClient connections;
 
   public JsonClient(ClusterEndpoint endpoint) throws IOException {
     this(endpoint, RETRY_TIMEOUT);
@@ -45,6 +47,7 @@ public final class JsonClient {
 
   JsonClient(ClusterEndpoint endpoint, Duration retryTimeout) throws IOException {
     this.retryTimeout = retryTimeout;
+    this.endpoint = endpoint;
     urls = endpoint.urls();
     connections = new AdminClient(endpoint);
   }
@@ -114,9 +117,21 @@ public final class JsonClient {
           outageListener.accept(e);
           deadlineNanos = null;
         }
+        if (e instanceof SSLException) {
+          reloadAuthorities();
+        }
         urlIndex = (index + 1) % urls.size();
         Thread.sleep(RETRY_DELAY);
       }
+    }
+  }
+
+  /** A rotation of the certificates adds an authority to the file while this client runs. */
+  private void reloadAuthorities() {
+    try {
+      connections = new AdminClient(endpoint);
+    } catch (IOException _) {
+      // The file is being replaced, and the next failure reads it again.
     }
   }
 

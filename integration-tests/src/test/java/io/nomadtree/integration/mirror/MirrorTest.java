@@ -25,10 +25,12 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.Callable;
+import java.util.concurrent.FutureTask;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -463,7 +465,110 @@ class MirrorTest {
                 """))
         .containsExactly(
             note + "|3|2027-01-07|t|2027-01-07 05:00:00|{\"seen\":\"2027-01-07T10:00:00+05:00\"}",
-            "a\ufffd|2|null|null|null|{\"note\":\"a\\u0000\",\"day\":\"2027-02-30\",\"isOpen\":2,\"seen\":\"soon\"}");
+            "a\ufffd|2|null|null|null|{\"note\":{\"base64\":\"YQA=\"},\"day\":\"2027-02-30\",\"isOpen\":2,\"seen\":\"soon\"}");
+  }
+
+  @Test
+  void continuesPastValuesThatPostgresRejects() throws Exception {
+    Path mapping =
+        writeMapping("'items':{'path':'/*','columns':{'url':'text','note':'text','day':'date'}}");
+    byte[] randomBytes = new byte[3000];
+    new Random(1).nextBytes(randomBytes);
+    String longText = HexFormat.of().formatHex(randomBytes);
+    commit(tx -> tx.insert(NodeId.ROOT, "edited", Map.of("url", "short")));
+    runMirror(mapping).assertSuccess();
+    postgres.queryRows("CREATE INDEX ON nomadtree.items (url)");
+    commit(
+        tx -> {
+          tx.set(tx.resolve("/edited"), "url", longText);
+          tx.insert(NodeId.ROOT, "long", Map.of("url", longText, "note", longText + "."));
+          tx.insert(NodeId.ROOT, "signed", Map.of("url", "short", "day", "+002027-01-07"));
+        });
+    String query =
+        "SELECT node_name, length(url), length(note), length(source_values ->> 'url'), source_values ->> 'day' FROM nomadtree.items";
+
+    for (Object[] options : new Object[][] {{}, {"--recopy"}}) {
+      assertThat(runMirror(mapping, options).assertSuccess()).contains("items.url is NULL there");
+
+      assertThat(postgres.queryRows(query))
+          .containsExactlyInAnyOrder(
+              "edited|null|null|6000|null",
+              "long|null|6001|6000|null",
+              "signed|5|null|null|+002027-01-07");
+    }
+  }
+
+  @Test
+  void upgradesTablesForAPublicationAndForQueriesOfTheirSourceValues() throws Exception {
+    Path mapping = writeMapping("'items':{'path':'/*','columns':{'x':'text','count':'numeric'}}");
+    commit(tx -> tx.insert(NodeId.ROOT, "acme", Map.of("x", "a\u0000b", "count", "many")));
+    String query = "SELECT x, source_values ->> 'count' FROM nomadtree.items";
+    try {
+      runMirror(mapping).assertSuccess();
+      postgres.queryRows(
+          "UPDATE nomadtree.items SET source_values = '{\"x\":\"a\\u0000b\",\"count\":\"many\"}'");
+      postgres.queryRows(
+          "ALTER TABLE nomadtree.nomadtree_mirror DROP cluster_id, REPLICA IDENTITY DEFAULT");
+      postgres.queryRows("CREATE PUBLICATION warehouse FOR ALL TABLES");
+
+      assertThat(runMirror(mapping).assertSuccess()).doesNotContain("copying a snapshot");
+      assertThat(postgres.queryRows(query)).containsExactly("a\ufffdb|many");
+
+      // It is greater than the value, but less than its cell.
+      commit(tx -> tx.max(tx.resolve("/acme"), "x", "aa"));
+      runMirror(mapping).assertSuccess();
+      runMirror(mapping, "--schema", "part").assertSuccess();
+      assertThat(postgres.queryRows(query)).containsExactly("aa|many");
+    } finally {
+      postgres.queryRows("DROP PUBLICATION IF EXISTS warehouse");
+    }
+  }
+
+  @Test
+  void recopyWithAnotherMappingAdmitsReadersAndKeepsViews() throws Exception {
+    commit(tx -> tx.insert(NodeId.ROOT, "acme", Map.of("x", "7", "count", 1, "phone", "110")));
+    runMirror(
+            writeMapping(
+                "'items':{'path':'/*','columns':{'x':'text','count':'numeric','fax':'text'}},'old':{'path':'/*'}"))
+        .assertSuccess();
+    postgres.queryRows("CREATE VIEW nomadtree.report AS SELECT sum(count) FROM nomadtree.items");
+    postgres.queryRows("CREATE INDEX by_count ON nomadtree.items (count)");
+    commit(tx -> tx.add(tx.resolve("/acme"), "count", 1));
+    runMirror(writeMapping("'items':{'path':'/*'}"), "--recopy")
+        .assertFailure(1, "view nomadtree.report");
+    Path mapping =
+        writeMapping(
+            "'items':{'path':'/*','columns':{'x':'bigint','count':'numeric','phone':'text'}},'added':{'path':'/*'}");
+    FutureTask<CommandResult> recopy = new FutureTask<>(() -> runMirror(mapping, "--recopy"));
+
+    try (Connection holder = postgres.openConnection();
+        Statement statement = holder.createStatement()) {
+      statement.execute("BEGIN; LOCK nomadtree.nomadtree_links IN SHARE MODE");
+      Thread.ofPlatform().start(recopy);
+      String waiters =
+          "SELECT 1 FROM pg_locks WHERE NOT granted AND relation = 'nomadtree.nomadtree_links'::regclass";
+      while (postgres.queryRows(waiters).isEmpty() && !recopy.isDone()) {
+        Thread.sleep(20);
+      }
+
+      assertThat(
+              postgres.queryRows(
+                  "SELECT x, sum FROM nomadtree.items, nomadtree.report, nomadtree.old"))
+          .containsExactly("7|1");
+    }
+    recopy.get().assertSuccess();
+
+    assertThat(
+            postgres.queryRows(
+                """
+                SELECT x + 1, phone, sum, to_regclass('nomadtree.old'), to_regclass('nomadtree.by_count')
+                FROM nomadtree.items, nomadtree.report, nomadtree.added
+                """))
+        .containsExactly("8|110|2|null|nomadtree.by_count");
+    assertThat(postgres.queryRows("SELECT json_object_keys(to_json(items)) FROM nomadtree.items"))
+        .containsExactlyInAnyOrder(
+            "id", "parent_id", "node_name", "x", "count", "phone", "source_values");
+    assertThat(runMirror(mapping).assertSuccess()).doesNotContain("copying a snapshot");
   }
 
   @Test

@@ -20,12 +20,12 @@ import java.util.StringJoiner;
 import java.util.stream.Stream;
 
 /** A PostgreSQL server on loopback, from POSTGRES_BIN or else from Debian's package. */
-final class PostgresServer {
+public final class PostgresServer {
   private final Path programDirectory = findProgramDirectory();
   private final Path directory;
   private final int port;
 
-  PostgresServer(Path directory) throws IOException, InterruptedException {
+  public PostgresServer(Path directory) throws IOException, InterruptedException {
     this.directory = directory;
     // The server does not run as root.
     Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwxrwxrwx"));
@@ -48,7 +48,7 @@ final class PostgresServer {
     }
   }
 
-  String getUrl() {
+  public String getUrl() {
     return "postgresql://mirror@127.0.0.1:" + port + "/postgres";
   }
 
@@ -58,17 +58,17 @@ final class PostgresServer {
   }
 
   /** Ends all its processes without a checkpoint, so that the next start recovers from a crash. */
-  void kill() throws IOException, InterruptedException {
+  public void kill() throws IOException, InterruptedException {
     runProgram("pg_ctl", "stop", "-w", "-m", "immediate");
   }
 
-  Connection openConnection() throws SQLException {
+  public Connection openConnection() throws SQLException {
     return DriverManager.getConnection(
         "jdbc:postgresql://127.0.0.1:" + port + "/postgres?user=mirror");
   }
 
   /** Returns each row with "|" between its cells. */
-  List<String> queryRows(String query) throws SQLException {
+  public List<String> queryRows(String query) throws SQLException {
     List<String> rows = new ArrayList<>();
     try (Connection connection = openConnection();
         Statement statement = connection.createStatement();
