@@ -74,6 +74,7 @@ public final class RevertCommand extends JsonLinesCommand {
         failureCount += FAILED_OUTCOMES.contains(result.get("outcome").textValue()) ? 1 : 0;
       }
       request.set("to", page.get("nextTo"));
+      request.set("dryRunState", page.get("dryRunState"));
     } while (page.hasNonNull("nextTo"));
     if (resultCount == 0) {
       throw new IOException("no commit of \"" + author + "\" in that period matches");

@@ -3,12 +3,14 @@ package io.nomadtree.server.office;
 import static io.nomadtree.server.office.NodeFacts.createFact;
 
 import io.nomadtree.core.NodeId;
+import io.nomadtree.core.OperationNodes;
 import io.nomadtree.core.Operations;
 import io.nomadtree.protocol.Operation;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.server.proto.NodeFact;
 import io.nomadtree.server.proto.NodeFact.Kind;
+import io.nomadtree.server.proto.RevertDryRunState;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -28,6 +30,31 @@ final class RevertBase {
   RevertBase(SnapshotTree snapshot) {
     this.snapshot = snapshot;
     tree = new DraftTree(snapshot);
+  }
+
+  /** Continues after the pages that have yielded {@code state}. */
+  static RevertBase restoreState(ClusterAccess cluster, RevertDryRunState state) {
+    RevertBase base =
+        new RevertBase(new SnapshotTree(cluster, cluster.checkPast(state.getTimestamp())));
+    for (Transaction revert : state.getRevertsList()) {
+      base.addRevert(revert);
+      revert.getOperationsList().stream()
+          .filter(
+              operation -> operation.hasMove() || operation.hasRename() || operation.hasEnsure())
+          .forEach(
+              operation -> base.snapshot.expectNodes(OperationNodes.listRequiredNodes(operation)));
+    }
+    base.discardDraft();
+    return base;
+  }
+
+  RevertDryRunState getState() {
+    RevertDryRunState.Builder state =
+        RevertDryRunState.newBuilder().setTimestamp(snapshot.getTimestamp());
+    for (Transaction revert : reverts) {
+      state.addRevertsBuilder().setId(revert.getId()).addAllOperations(revert.getOperationsList());
+    }
+    return state.build();
   }
 
   /** A plan applies its operations to the result. Then add its revert, or discard them. */

@@ -21,6 +21,7 @@ import io.nomadtree.server.json.Json;
 import io.nomadtree.server.json.TransactionJson;
 import io.nomadtree.server.json.ValueJson;
 import io.nomadtree.server.proto.ErasureReport;
+import io.nomadtree.server.proto.RevertDryRunState;
 import io.nomadtree.server.proto.StoredTransaction;
 import io.nomadtree.server.proto.Trial;
 import io.nomadtree.server.rpc.ClusterVersion;
@@ -38,6 +39,7 @@ import org.jspecify.annotations.Nullable;
 final class Reverts {
   private static final String LABEL = "revert";
   private static final String ERASURE_LABEL = "erasure";
+  private static final String DRY_RUN_STATE = "dryRunState";
   private static final int DEFAULT_TRANSACTION_COUNT = 100;
   private static final int MAX_TRANSACTION_COUNT = 1000;
   private static final int MAX_PAGE_OPERATION_COUNT = 50_000;
@@ -59,8 +61,9 @@ final class Reverts {
 
   private long operationCount;
   private long byteCount;
+  private long stateByteCount;
 
-  /** In a dry run, the base with the page's earlier reverts. */
+  /** In a dry run, the base with its earlier reverts. */
   private @Nullable RevertBase dryRunBase;
 
   private Reverts(ClusterAccess cluster, Arguments request, IdempotencyKeys keys) {
@@ -114,6 +117,7 @@ final class Reverts {
     if (from > to) {
       throw Arguments.createMalformed("\"from\" is after \"to\"");
     }
+    continueDryRun(request.getText(DRY_RUN_STATE, ""));
     FindTransactionsResponse page =
         TransactionListing.findTransactions(
             cluster,
@@ -141,7 +145,25 @@ final class Reverts {
     }
     boolean hasMore = index < page.getRecordsCount() || (page.getHasMore() && index > 0);
     long nextTo = hasMore ? page.getRecords(index - 1).getVerdict().getTimestamp() - 1 : 0;
+    if (hasMore && dryRunBase != null) {
+      reply.put(
+          DRY_RUN_STATE,
+          DryRunStates.encodeState(dryRunBase.getState(), ids.keys().loadHmac(cluster)));
+    }
     return reply.put("nextTo", ValueJson.formatTimestamp(nextTo));
+  }
+
+  private void continueDryRun(String encodedState) {
+    if (encodedState.isEmpty()) {
+      return;
+    }
+    if (!isDryRun) {
+      throw Arguments.createMalformed("\"dryRunState\" needs \"dryRun\"");
+    }
+    RevertDryRunState state = DryRunStates.decodeState(encodedState, ids.keys().loadHmac(cluster));
+    stateByteCount = state.getSerializedSize();
+    cluster.reserveReplyMemory(stateByteCount, 0);
+    dryRunBase = RevertBase.restoreState(cluster, state);
   }
 
   private boolean isPageFull(long startNanos) {
@@ -203,7 +225,7 @@ final class Reverts {
       report.addLists(result);
       operationCount += report.getOperationCount();
       byteCount += report.getListedBytes();
-      cluster.reserveReplyMemory(byteCount, 0);
+      cluster.reserveReplyMemory(stateByteCount + byteCount, 0);
       if (report.getOperationCount() == 0) {
         return result.put("outcome", "unchanged");
       }

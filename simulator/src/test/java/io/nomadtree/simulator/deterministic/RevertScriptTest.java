@@ -4,12 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.nomadtree.server.archive.ArchiveSettings;
+import io.nomadtree.server.json.Json;
 import io.nomadtree.server.proto.RpcMessage;
 import io.nomadtree.server.proto.ShardRequest;
 import io.nomadtree.server.retention.RetentionPolicy;
 import io.nomadtree.server.runtime.Transport.Channel;
 import io.nomadtree.server.simulation.Simulation;
 import io.nomadtree.server.storage.Messages;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -118,6 +121,33 @@ final class RevertScriptTest {
     commit(formatMove("/west/a", "/east"));
 
     assertThat(revert(id).get("outcome").textValue()).isEqualTo("reverted");
+  }
+
+  @Test
+  void laterPageOfADryRunIsPlannedOnTopOfTheEarlierOnes() {
+    createAccounts();
+    String set = "{'op':'set','node':'/west/a','field':'price','value':%d}";
+    commit(set.formatted(1), "{'op':'insert','parent':'/west/a','name':'order'}");
+    commit(set.formatted(2), formatMove("/west/a/order", "/west/b"));
+    commit(set.formatted(3));
+    String request =
+        "{'author':'operator','from':'%s','limit':1,'dryRun':%b,'to':%s,'dryRunState':%s}";
+    List<List<JsonNode>> plans = List.of(new ArrayList<>(), new ArrayList<>());
+
+    for (boolean isDryRun : List.of(true, false)) {
+      JsonNode page = Json.createObject();
+      for (int count = 0; count < 3; count++) {
+        String body =
+            request.formatted(
+                "0".repeat(15) + "1", isDryRun, page.get("nextTo"), page.get("dryRunState"));
+        page = simulation.await(send("POST /v1/revert", body), TIMEOUT_MILLIS);
+        assertThat(page.at("/results/0/outcome").textValue()).isEqualTo("reverted");
+        assertThat(page.at("/results/0/sparedCount").intValue()).isZero();
+        plans.get(isDryRun ? 0 : 1).add(page.at("/results/0/plan"));
+      }
+    }
+
+    assertThat(plans.getFirst()).isEqualTo(plans.getLast());
   }
 
   private void createAccounts() {
