@@ -3,12 +3,28 @@ package io.nomadtree.simulator.deterministic;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.protobuf.ByteString;
+import io.nomadtree.core.Timestamps;
+import io.nomadtree.core.TransactionIds;
+import io.nomadtree.core.Values;
+import io.nomadtree.protocol.Operation;
+import io.nomadtree.protocol.SetField;
+import io.nomadtree.protocol.Transaction;
+import io.nomadtree.protocol.TransactionId;
+import io.nomadtree.protocol.Value;
 import io.nomadtree.protocol.Verdict;
 import io.nomadtree.protocol.VerdictStatus;
+import io.nomadtree.server.auth.Hmac;
+import io.nomadtree.server.commit.Trials;
+import io.nomadtree.server.proto.GrantSet;
 import io.nomadtree.server.proto.RpcMessage;
+import io.nomadtree.server.proto.Trial;
 import io.nomadtree.server.restore.Cut;
+import io.nomadtree.server.rules.RuleCommits;
+import io.nomadtree.server.rules.RuleParser;
 import io.nomadtree.server.runtime.Transport.Channel;
 import io.nomadtree.server.storage.Messages;
+import java.math.BigDecimal;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -60,6 +76,44 @@ final class RuleInstallationScriptTest extends ArchiveRestoreTestBase {
     simulation.runFor(10_000);
 
     assertThat(call("GET /v1/rules", "{}").get("version").intValue()).isEqualTo(1);
+  }
+
+  @Test
+  void imitatedCommitChangesNoRule() {
+    JsonNode ensure = transact("{'op':'ensure','parent':'/','name':'.rules'}");
+    long base = Timestamps.parse(ensure.get("commitTimestamp").textValue());
+    String document = RULES.formatted(0).replace('\'', '"');
+    TransactionId id = TransactionIds.create(1, 1);
+    Transaction imitation =
+        Transaction.newBuilder()
+            .setId(id)
+            .setBase(base)
+            .setMetadata(RuleCommits.createMetadata(id, document, new Hmac(new byte[32])))
+            .addOperations(createSet(RuleCommits.VERSION_FIELD, Values.ofDecimal(BigDecimal.ONE)))
+            .addOperations(createSet(RuleCommits.DOCUMENT_FIELD, Values.ofText(document)))
+            .build();
+    ByteString grants = GrantSet.newBuilder().addWritePaths("/").build().toByteString();
+    Trial trial = Trial.newBuilder().setStoresCommit(true).build();
+
+    Verdict verdict =
+        cluster.call(
+            (node, _) ->
+                Trials.uploadTrial(
+                    node.getReadServices().router(), "rep", grants, imitation, base, trial));
+    simulation.runFor(10_000);
+
+    assertThat(verdict.getStatus()).isEqualTo(VerdictStatus.COMMITTED);
+    assertThat(call("GET /v1/rules", "{}").get("version").intValue()).isZero();
+  }
+
+  private static Operation.Builder createSet(String field, Value value) {
+    return Operation.newBuilder()
+        .setSet(
+            SetField.newBuilder()
+                .setNode(RuleParser.NODE.toBytes())
+                .setField(field)
+                .setValue(value)
+                .setObserved(Values.ABSENT));
   }
 
   @Test
