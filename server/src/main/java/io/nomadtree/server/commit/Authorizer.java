@@ -381,10 +381,9 @@ final class Authorizer implements AccessCheck {
     ChainLink link = findProvenLink(creation.writer());
     if (link == null) {
       // The chain of an office's retry lacks the earlier work of the author's store.
-      boolean isAuthorsNode =
-          upload.claims().hasAuthorPin()
-              && upload.claims().getAuthorPin().getHomeKey() == creation.writer().homeKey();
-      return isAuthorsNode ? toPosition(node, creation) : getPositionAfterOwnMove(node);
+      return upload.isFromPinnedStore(creation.writer())
+          ? toPosition(node, creation)
+          : getPositionAfterOwnMove(node);
     }
     NodeId parent = getRequestedParent(link, creation);
 

@@ -23,6 +23,7 @@ import io.nomadtree.server.shard.ShardState;
 import io.nomadtree.server.shard.TransactionHeads;
 import io.nomadtree.server.shard.TransactionStore;
 import io.nomadtree.server.storage.Messages;
+import io.nomadtree.server.tree.Writer;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -177,6 +178,20 @@ record UploadContext(
   /** Returns the base at which a transaction is authorized, besides the current tree. */
   long getAuthorizedBase(long transactionBase) {
     return hasAuthorPin() ? claims.getAuthorPin().getBase() : transactionBase;
+  }
+
+  /** Returns whether a delegate retries the work of the store that has made {@code writer}. */
+  boolean isFromPinnedStore(Writer writer) {
+    if (!hasAuthorPin()) {
+      return false;
+    }
+    // The transactions of a preview share one home key, whatever their stores are.
+    ByteString previewed = request.getTrial().getPreview().getGrantsMap().get(writer.nonce());
+    long homeKey =
+        previewed != null && writer.homeKey() == request.getHomeKey()
+            ? Messages.parse(GrantSet.parser(), previewed).getAuthorPin().getHomeKey()
+            : writer.homeKey();
+    return homeKey == claims.getAuthorPin().getHomeKey();
   }
 
   private boolean hasAuthorPin() {
