@@ -36,6 +36,7 @@ import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -400,16 +401,25 @@ public final class TransactionFinder {
 
   /** Returns whether the inbox would show a newer attempt than that of {@code entry}. */
   static boolean hasLaterAttempt(KeyValueStore store, InboxEntryState entry) {
-    TransactionId id = entry.getFirstAttempt();
+    return findLatestRetry(
+            store, entry.getFirstAttempt(), entry.getLatestTimestamp(), entry::getAuthor)
+        != null;
+  }
+
+  /**
+   * Returns the newest failed retry of the first attempt {@code id}, or null if it has none above
+   * {@code afterTimestamp}. {@code author} returns the subject of that attempt.
+   */
+  public static @Nullable StoredTransaction findLatestRetry(
+      KeyValueStore store, TransactionId id, long afterTimestamp, Supplier<String> author) {
     byte[] prefix = ShardKeys.TransactionIndex.FAILED_RETRIES.getPrefix(TransactionIds.format(id));
-    try (var cursor = new VerdictCursor(store, prefix, entry.getLatestTimestamp())) {
+    StoredTransaction latest = null;
+    try (var cursor = new VerdictCursor(store, prefix, afterTimestamp)) {
       for (StoredTransaction retry; (retry = cursor.readNext()) != null; ) {
-        if (isAttemptOf(retry, id, entry.getAuthor())) {
-          return true;
-        }
+        latest = isAttemptOf(retry, id, author.get()) ? retry : latest;
       }
     }
-    return false;
+    return latest;
   }
 
   private static boolean isAttemptOf(

@@ -2,10 +2,14 @@ package io.nomadtree.server.erasure;
 
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Resolutions;
+import io.nomadtree.core.Values;
 import io.nomadtree.core.codec.PlacementKeyScanner;
+import io.nomadtree.protocol.Metadata;
+import io.nomadtree.protocol.Operation;
 import io.nomadtree.protocol.OutboxRecord;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.TransactionId;
+import io.nomadtree.protocol.VerdictStatus;
 import io.nomadtree.server.proto.ShardWrites;
 import io.nomadtree.server.proto.StoredChunk;
 import io.nomadtree.server.proto.StoredTransaction;
@@ -16,11 +20,14 @@ import io.nomadtree.server.redaction.Redaction;
 import io.nomadtree.server.redaction.TransactionRedactor;
 import io.nomadtree.server.shard.ShardKeys;
 import io.nomadtree.server.shard.ShardState;
+import io.nomadtree.server.shard.TransactionHeads;
 import io.nomadtree.server.shard.TransactionStore;
 import io.nomadtree.server.storage.KeyValueStore;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -33,15 +40,23 @@ final class ChunkRedactor {
   private record Target(
       Redaction redaction, Set<Long> insertingNonces, SweepResult.Builder result) {}
 
-  private final TransactionStore transactions;
+  private final KeyValueStore store;
+  private final long afterTimestamp;
   private final Set<TransactionId> resolvedWork;
   private final List<Target> targets = new ArrayList<>();
   private final Set<Long> placementKeys = new HashSet<>();
   private final Set<Long> insertingNonces = new HashSet<>();
 
+  /** Whether the failed work that a transaction with these links builds on is a candidate. */
+  private final Map<List<TransactionId>, Boolean> candidaciesByLinks = new HashMap<>();
+
+  private WorkOrigins origins;
+
   /** {@code redactions} are those of the job, in its order. */
   ChunkRedactor(KeyValueStore store, List<Redaction> redactions, SweepProgress progress) {
-    transactions = new TransactionStore(store);
+    this.store = store;
+    afterTimestamp = progress.getJob().getAfter();
+    origins = new WorkOrigins(store);
     resolvedWork = Set.copyOf(progress.getJob().getResolvedWorkList());
     for (Redaction redaction : redactions) {
       Set<Long> nonces =
@@ -59,12 +74,26 @@ final class ChunkRedactor {
     return targets.stream().map(target -> target.result.build()).toList();
   }
 
+  /** Drops what it has read of other transactions, so that its memory is that of one step. */
+  void clearCaches() {
+    origins = new WorkOrigins(store);
+    candidaciesByLinks.clear();
+  }
+
   /** Adds the writes that replace {@code chunk}, if it has an erased value. */
   void redactChunk(StoredChunk chunk, ShardWrites.Builder writes) {
     StoredChunk.Builder redacted = null;
     for (int index = 0; index < chunk.getTransactionsCount(); index++) {
       StoredTransaction stored = chunk.getTransactions(index);
-      StoredTransaction result = canHaveErasedValue(stored) ? redactStored(stored, writes) : null;
+      Transaction head = TransactionHeads.parseHead(stored);
+      if (head.getRedirectsCount() > 0) {
+        checkFirstAttempt(head);
+      }
+      StoredTransaction dismissed = origins.findDismissedWork(head);
+      StoredTransaction result =
+          dismissed != null || canHaveErasedValue(stored, head)
+              ? redactStored(stored, dismissed, writes)
+              : null;
       if (result != null) {
         redacted = redacted != null ? redacted : chunk.toBuilder();
         redacted.setTransactions(index, result);
@@ -75,32 +104,76 @@ final class ChunkRedactor {
     }
   }
 
-  private boolean canHaveErasedValue(StoredTransaction stored) {
-    if (!stored.getContentHash().isEmpty()) {
-      return insertingNonces.contains(
-          Resolutions.getFirstAttempt(TransactionStore.parseTransaction(stored)).getNonce());
+  /** A redirect can link a first attempt that precedes the job. The next job then begins there. */
+  private void checkFirstAttempt(Transaction retry) {
+    if (WorkOrigins.mapRedirects(retry.getRedirectsList()).values().stream()
+        .noneMatch(node -> placementKeys.contains(node.placementKey()))) {
+      return;
     }
+    StoredTransaction first = origins.transactions().loadTransaction(retry.getFirstAttempt());
+    if (first == null || first.getVerdict().getTimestamp() > afterTimestamp) {
+      return;
+    }
+    OutboxRecord record = WorkOrigins.createRecord(first);
+    long timestamp = first.getVerdict().getTimestamp();
+    for (Target target : targets) {
+      if (!redactRecord(target, record).equals(record)) {
+        target.result.setFirstChanged(getEarlier(target.result.getFirstChanged(), timestamp));
+        target.result.setFirstKept(getEarlier(target.result.getFirstKept(), timestamp));
+      }
+    }
+  }
+
+  /** {@code known} is 0 for none. */
+  private static long getEarlier(long known, long timestamp) {
+    return known == 0 ? timestamp : Math.min(known, timestamp);
+  }
+
+  private boolean canHaveErasedValue(StoredTransaction stored, Transaction head) {
+    if (!stored.getContentHash().isEmpty()) {
+      return insertingNonces.contains(Resolutions.getFirstAttempt(head).getNonce());
+    }
+    OutboxRecord record =
+        OutboxRecord.newBuilder().setTransaction(head).setVerdict(stored.getVerdict()).build();
+    List<TransactionId> links = WorkOrigins.listLinks(head, stored.getVerdict());
     return stored.getVerdict().getRedirectsCount() > 0
-        || PlacementKeyScanner.containsKey(stored.getTransaction(), placementKeys::contains);
+        || reachesErasedPartition(stored, record)
+        || (!links.isEmpty()
+            && candidaciesByLinks.computeIfAbsent(
+                links,
+                _ ->
+                    origins.listRelatedFailures(record).stream()
+                        .anyMatch(
+                            each -> reachesErasedPartition(each, WorkOrigins.createRecord(each)))));
+  }
+
+  /** {@code record} has at least the head of {@code stored}. */
+  private boolean reachesErasedPartition(StoredTransaction stored, OutboxRecord record) {
+    return PlacementKeyScanner.containsKey(stored.getTransaction(), placementKeys::contains)
+        || origins.mapRetryTargets(record).values().stream()
+            .anyMatch(node -> placementKeys.contains(node.placementKey()));
   }
 
   /** Returns null if it stays as it is. */
   private @Nullable StoredTransaction redactStored(
-      StoredTransaction stored, ShardWrites.Builder writes) {
-    OutboxRecord original =
-        OutboxRecord.newBuilder()
-            .setTransaction(TransactionStore.parseTransaction(stored))
-            .setVerdict(stored.getVerdict())
-            .build();
+      StoredTransaction stored, @Nullable StoredTransaction dismissed, ShardWrites.Builder writes) {
+    OutboxRecord original = WorkOrigins.createRecord(stored);
     long timestamp = stored.getVerdict().getTimestamp();
     OutboxRecord record = original;
     for (Target target : targets) {
-      OutboxRecord redacted =
-          stored.getContentHash().isEmpty()
-              ? redactRecord(target, record)
-              : redactPruned(target, record);
-      if (!redacted.equals(record) && target.result.getFirstChanged() == 0) {
-        target.result.setFirstChanged(timestamp);
+      OutboxRecord redacted;
+      if (dismissed != null) {
+        redacted = redactDismissal(target, record, dismissed);
+      } else if (!stored.getContentHash().isEmpty()) {
+        redacted = redactPruned(target, record);
+      } else {
+        redacted = redactRecord(target, record);
+        if (!redacted.equals(record) && !namesPartition(stored, target.redaction)) {
+          target.result.setHasLinkedTransactions(true);
+        }
+      }
+      if (!redacted.equals(record)) {
+        target.result.setFirstChanged(getEarlier(target.result.getFirstChanged(), timestamp));
       }
       record = redacted;
     }
@@ -118,16 +191,33 @@ final class ChunkRedactor {
         .build();
   }
 
+  private static boolean namesPartition(StoredTransaction stored, Redaction redaction) {
+    return PlacementKeyScanner.containsKey(stored.getTransaction(), redaction::containsPartition);
+  }
+
+  /** The dismissed work is redacted in the same step, or has been. */
+  private OutboxRecord redactDismissal(
+      Target target, OutboxRecord dismissal, StoredTransaction dismissed) {
+    Metadata work =
+        redactRecord(target, WorkOrigins.createRecord(dismissed)).getTransaction().getMetadata();
+    return work.getIsRedacted() && work.getBusinessKey().isEmpty()
+        ? removeBusinessKey(dismissal)
+        : dismissal;
+  }
+
+  private static OutboxRecord removeBusinessKey(OutboxRecord record) {
+    return record.toBuilder()
+        .setTransaction(TransactionRedactor.removeBusinessKey(record.getTransaction()))
+        .build();
+  }
+
   private static OutboxRecord redactPruned(Target target, OutboxRecord record) {
-    Transaction pruned = record.getTransaction();
-    return target.insertingNonces.contains(Resolutions.getFirstAttempt(pruned).getNonce())
-        ? record.toBuilder().setTransaction(TransactionRedactor.removeBusinessKey(pruned)).build()
-        : record;
+    long nonce = Resolutions.getFirstAttempt(record.getTransaction()).getNonce();
+    return target.insertingNonces.contains(nonce) ? removeBusinessKey(record) : record;
   }
 
   private OutboxRecord redactRecord(Target target, OutboxRecord record) {
     Redaction redaction = target.redaction;
-    WorkOrigins origins = new WorkOrigins(transactions);
     long base = record.getTransaction().getBase();
     long originBase = origins.findOriginBase(record.getTransaction()).orElse(base);
     if (!DecidedRedactor.isSubjectTo(redaction, record, originBase)) {
@@ -137,15 +227,35 @@ final class ChunkRedactor {
     boolean isResolved = false;
     if (redactor.hasDescendantValues()) {
       TransactionId work = Resolutions.getFirstAttempt(record.getTransaction());
-      isResolved = resolvedWork.contains(work) || isResolved(transactions, work);
+      isResolved = resolvedWork.contains(work) || isResolved(origins.transactions(), work);
       if (!isResolved) {
         addKeptWork(target.result, work, record.getVerdict().getTimestamp());
       }
     }
     // A later retry was redacted when it arrived, so the values that it still has are new.
     return isResolved || DecidedRedactor.isSubjectTo(redaction, record, base)
-        ? DecidedRedactor.redact(redaction, record, redactor, isResolved)
+        ? keepRemovals(record, DecidedRedactor.redact(redaction, record, redactor, isResolved))
         : record;
+  }
+
+  /**
+   * A committed removal of a field has had its effect, so the feed must still report it. The
+   * erasure's own transaction does not, if release 0.4.0 found the field absent.
+   */
+  private static OutboxRecord keepRemovals(OutboxRecord original, OutboxRecord redacted) {
+    if (original.getVerdict().getStatus() != VerdictStatus.COMMITTED) {
+      return redacted;
+    }
+    OutboxRecord.Builder result = redacted.toBuilder();
+    for (int index = 0; index < original.getTransaction().getOperationsCount(); index++) {
+      Operation operation = original.getTransaction().getOperations(index);
+      if (operation.hasSet()
+          && !operation.getIsErased()
+          && Values.isAbsent(operation.getSet().getValue())) {
+        result.getTransactionBuilder().getOperationsBuilder(index).clearIsErased();
+      }
+    }
+    return result.build();
   }
 
   /** Returns whether {@code work}, whose home is this shard, is in no inbox. */
@@ -156,9 +266,7 @@ final class ChunkRedactor {
   }
 
   private static void addKeptWork(SweepResult.Builder result, TransactionId work, long timestamp) {
-    if (result.getFirstKept() == 0) {
-      result.setFirstKept(timestamp);
-    }
+    result.setFirstKept(getEarlier(result.getFirstKept(), timestamp));
     if (result.getKeptWorkCount() < MAX_KEPT_COUNT && !result.getKeptWorkList().contains(work)) {
       result.addKeptWork(work);
     }

@@ -226,10 +226,14 @@ final class ClusterSweep {
     }
     long firstKept = finished.getId() + 1;
     long firstChanged = Long.MAX_VALUE;
+    StoredErasure.Builder updated = erasure.toBuilder();
     Set<TransactionId> kept = new LinkedHashSet<>();
     for (SweepResult result : results) {
       if (result.getErasureId() == erasure.getId()) {
         kept.addAll(result.getKeptWorkList());
+        if (result.getHasLinkedTransactions()) {
+          updated.setHasLinkedTransactions(true);
+        }
         firstKept =
             result.getFirstKept() == 0 ? firstKept : Math.min(firstKept, result.getFirstKept());
         firstChanged =
@@ -238,7 +242,6 @@ final class ClusterSweep {
                 : Math.min(firstChanged, result.getFirstChanged());
       }
     }
-    StoredErasure.Builder updated = erasure.toBuilder();
     ErasureProgress.Builder progress = updated.getProgressBuilder().setSweptThrough(firstKept - 1);
     if (!finished.getIsCheck()) {
       updated.setRevision(leadership.issueTimestamp());

@@ -261,6 +261,7 @@ final class Sweeper {
     // A chunk is stored under its last verdict, which can follow the job's timestamp.
     byte[] prefix = ShardKeys.TransactionIndex.ALL.getPrefix("");
     long byteCount = 0;
+    redactor.clearCaches();
     try (RangeCursor cursor = new RangeCursor(leadership.getState().getStore())) {
       for (cursor.seek(firstKey.toByteArray()); cursor.isWithin(prefix); cursor.next()) {
         if (byteCount >= MAX_CHUNK_BYTES_PER_STEP) {

@@ -19,7 +19,6 @@ import io.nomadtree.server.redaction.TransactionRedactor;
 import io.nomadtree.server.rpc.ClusterVersion;
 import io.nomadtree.server.rpc.ShardRouter;
 import io.nomadtree.server.shard.ShardState;
-import io.nomadtree.server.shard.TransactionStore;
 import io.nomadtree.server.storage.Messages;
 import java.io.IOException;
 import java.util.Collection;
@@ -106,7 +105,7 @@ record UploadFilter(ErasureRegistry registry, ShardState state, ShardRouter rout
   }
 
   private WorkOrigins createOrigins() {
-    return new WorkOrigins(new TransactionStore(state.getStore()));
+    return new WorkOrigins(state.getStore());
   }
 
   /** Reads up to the first operation, which follows the base in protobuf's usual order. */
@@ -183,7 +182,8 @@ record UploadFilter(ErasureRegistry registry, ShardState state, ShardRouter rout
         keys.addAll(erasure.getPlacementKeysList());
       }
     }
-    if (keys.size() <= MAX_NOTICE_KEY_COUNT) {
+    if (keys.size() <= MAX_NOTICE_KEY_COUNT
+        && erasures.stream().noneMatch(StoredErasure::getHasLinkedTransactions)) {
       notice.addAllPlacementKeys(keys);
     }
     for (OutboxRecord record : request.getErasures().getRecordsList()) {

@@ -3,29 +3,40 @@ package io.nomadtree.server.erasure;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Resolutions;
 import io.nomadtree.protocol.OutboxRecord;
+import io.nomadtree.protocol.Redirect;
+import io.nomadtree.protocol.Resolution;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.protocol.Verdict;
+import io.nomadtree.server.commit.TransactionFinder;
 import io.nomadtree.server.proto.StoredTransaction;
 import io.nomadtree.server.redaction.Redaction;
 import io.nomadtree.server.redaction.TransactionRedactor;
 import io.nomadtree.server.shard.TransactionHeads;
 import io.nomadtree.server.shard.TransactionStore;
+import io.nomadtree.server.storage.KeyValueStore;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Follows a transaction to the stored ones that it repeats or builds on. A store has all of them on
- * its home shard. Thread-safe.
+ * its home shard. For one thread at a time.
  */
-record WorkOrigins(TransactionStore transactions) {
+record WorkOrigins(KeyValueStore store, TransactionStore transactions) {
   private static final int MAX_RELATED_COUNT = 1000;
+
+  WorkOrigins(KeyValueStore store) {
+    this(store, new TransactionStore(store));
+  }
 
   /**
    * Returns the base of the first attempt, at which a retry's values were entered. It is empty if
@@ -50,44 +61,134 @@ record WorkOrigins(TransactionStore transactions) {
     if (redaction.isWhole()) {
       for (StoredTransaction related : listRelatedFailures(record)) {
         descendants =
-            new TransactionRedactor(
-                    redaction,
-                    TransactionStore.parseTransaction(related),
-                    related.getVerdict(),
-                    descendants)
-                .getDescendants();
+            createRedactor(redaction, createRecord(related), descendants).getDescendants();
       }
     }
+    return createRedactor(redaction, record, descendants);
+  }
+
+  private TransactionRedactor createRedactor(
+      Redaction redaction, OutboxRecord record, Set<NodeId> descendants) {
     return new TransactionRedactor(
-        redaction, record.getTransaction(), record.getVerdict(), descendants);
+        redaction,
+        record.getTransaction(),
+        record.getVerdict(),
+        descendants,
+        mapRetryTargets(record));
+  }
+
+  static OutboxRecord createRecord(StoredTransaction stored) {
+    return OutboxRecord.newBuilder()
+        .setTransaction(TransactionStore.parseTransaction(stored))
+        .setVerdict(stored.getVerdict())
+        .build();
+  }
+
+  /**
+   * Returns the nodes that the last retry of failed work uses in place of those of {@code record}.
+   */
+  Map<NodeId, NodeId> mapRetryTargets(OutboxRecord record) {
+    if (!TransactionRedactor.isFailure(record.getVerdict())) {
+      return Map.of();
+    }
+    Transaction attempt = record.getTransaction();
+    Map<NodeId, NodeId> targets = mapRedirects(listLastRedirects(attempt));
+    // The last retry can repeat the first attempt, and then lacks the targets of this one.
+    mapRedirects(attempt.getRedirectsList())
+        .forEach(
+            (from, to) -> {
+              NodeId target = targets.get(from);
+              if (target != null) {
+                targets.putIfAbsent(to, target);
+              }
+            });
+    return targets;
+  }
+
+  private List<Redirect> listLastRedirects(Transaction attempt) {
+    TransactionId work = Resolutions.getFirstAttempt(attempt);
+    Resolution resolution = transactions.loadResolution(work);
+    if (resolution != null && !resolution.getDismissed()) {
+      return resolution.getRedirectsList();
+    }
+    StoredTransaction last = findLatestRetry(work);
+    return last == null || last.getVerdict().getTransaction().equals(attempt.getId())
+        ? List.of()
+        : TransactionHeads.parseHead(last).getRedirectsList();
+  }
+
+  /** Returns the newest failed retry that the inbox of this shard has for {@code work}, or null. */
+  @Nullable StoredTransaction findLatestRetry(TransactionId work) {
+    return TransactionFinder.findLatestRetry(store, work, 0, () -> loadAuthor(work));
+  }
+
+  private String loadAuthor(TransactionId id) {
+    StoredTransaction stored = transactions.loadTransaction(id);
+    return stored == null ? "" : stored.getAuthor();
+  }
+
+  /** Leaves out the malformed ones, which an invalid transaction can have. */
+  static Map<NodeId, NodeId> mapRedirects(List<Redirect> redirects) {
+    Map<NodeId, NodeId> targets = new HashMap<>();
+    for (Redirect redirect : redirects) {
+      if (redirect.getFrom().size() == NodeId.BYTE_COUNT
+          && redirect.getTo().size() == NodeId.BYTE_COUNT) {
+        targets.put(NodeId.of(redirect.getFrom()), NodeId.of(redirect.getTo()));
+      }
+    }
+    return targets;
+  }
+
+  /**
+   * Returns the first attempt whose business key the office has copied to {@code head}, or null.
+   */
+  @Nullable StoredTransaction findDismissedWork(Transaction head) {
+    if (!head.getMetadata().getLabel().equals(Resolutions.DISMISSAL_LABEL)
+        || head.getMetadata().getBusinessKey().isEmpty()) {
+      return null;
+    }
+    if (head.getOperationsCount() > 0) {
+      return Resolutions.isDismissal(head)
+          ? transactions.loadTransaction(
+              head.getOperationsList().getLast().getResolve().getTransaction())
+          : null;
+    }
+    Resolution resolution = transactions.findResolutionBy(head.getId(), 0);
+    return resolution == null || !resolution.getDismissed()
+        ? null
+        : transactions.loadTransaction(resolution.getTransaction());
   }
 
   /** Returns them oldest first. */
-  private List<StoredTransaction> listRelatedFailures(OutboxRecord record) {
+  List<StoredTransaction> listRelatedFailures(OutboxRecord record) {
     List<StoredTransaction> related = new ArrayList<>();
     Set<TransactionId> visited = new HashSet<>(Set.of(record.getTransaction().getId()));
-    Deque<TransactionId> pending = new ArrayDeque<>();
-    addLinks(record.getTransaction(), record.getVerdict(), pending);
+    Deque<TransactionId> pending =
+        new ArrayDeque<>(listLinks(record.getTransaction(), record.getVerdict()));
     while (!pending.isEmpty() && related.size() < MAX_RELATED_COUNT) {
       TransactionId id = pending.remove();
       StoredTransaction stored = visited.add(id) ? transactions.loadTransaction(id) : null;
       if (stored != null && TransactionRedactor.isFailure(stored.getVerdict())) {
         related.add(stored);
-        addLinks(TransactionHeads.parseHead(stored), stored.getVerdict(), pending);
+        pending.addAll(listLinks(TransactionHeads.parseHead(stored), stored.getVerdict()));
       }
     }
     related.sort(Comparator.comparingLong(stored -> stored.getVerdict().getTimestamp()));
     return related;
   }
 
-  private static void addLinks(
-      Transaction transaction, Verdict verdict, Deque<TransactionId> output) {
+  /** Returns the first attempt and the dependencies of a failed transaction. */
+  static List<TransactionId> listLinks(Transaction transaction, Verdict verdict) {
+    List<TransactionId> links = new ArrayList<>();
     if (TransactionRedactor.isFailure(verdict)) {
-      output.add(Resolutions.getFirstAttempt(transaction));
-      output.addAll(verdict.getOtherDependenciesList());
+      if (transaction.hasFirstAttempt()) {
+        links.add(transaction.getFirstAttempt());
+      }
+      links.addAll(verdict.getOtherDependenciesList());
       if (verdict.hasDependsOn()) {
-        output.add(verdict.getDependsOn());
+        links.add(verdict.getDependsOn());
       }
     }
+    return links;
   }
 }

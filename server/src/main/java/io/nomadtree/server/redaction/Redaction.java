@@ -58,6 +58,11 @@ public final class Redaction {
     return index < getNodeCount() && getNode(index).equals(node);
   }
 
+  public boolean containsPartition(long placementKey) {
+    int index = findFirstIndex(new NodeId(placementKey, 0, 0));
+    return index < getNodeCount() && getNode(index).placementKey() == placementKey;
+  }
+
   /** Returns whether it has a node that one transaction has inserted into one partition. */
   boolean containsGroup(long placementKey, long group) {
     int index = findFirstIndex(new NodeId(placementKey, group, 0));
@@ -80,8 +85,12 @@ public final class Redaction {
     return low;
   }
 
+  boolean hasField(String field) {
+    return isWhole() || fields.contains(field);
+  }
+
   public boolean erasesField(NodeId node, String field) {
-    return (isWhole() || fields.contains(field)) && containsNode(node);
+    return hasField(field) && containsNode(node);
   }
 
   public boolean erasesNode(NodeId node) {

@@ -16,6 +16,7 @@ import io.nomadtree.protocol.Verdict;
 import io.nomadtree.protocol.VerdictStatus;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -30,19 +31,26 @@ public final class TransactionRedactor {
   private final Verdict verdict;
 
   private final Set<NodeId> descendants = new HashSet<>();
+  private final Map<NodeId, NodeId> retryTargets;
 
   private boolean erasesDescendants;
 
   /** {@code verdict} is the default instance if the transaction has none. */
   public TransactionRedactor(Redaction redaction, Transaction transaction, Verdict verdict) {
-    this(redaction, transaction, verdict, Set.of());
+    this(redaction, transaction, verdict, Set.of(), Map.of());
   }
 
   /**
    * {@code knownDescendants} are the {@link #getDescendants} of the failed work that it builds on.
+   * {@code retryTargets} has the nodes that the last retry of this work uses in place of its own.
    */
   public TransactionRedactor(
-      Redaction redaction, Transaction transaction, Verdict verdict, Set<NodeId> knownDescendants) {
+      Redaction redaction,
+      Transaction transaction,
+      Verdict verdict,
+      Set<NodeId> knownDescendants,
+      Map<NodeId, NodeId> retryTargets) {
+    this.retryTargets = retryTargets;
     this.redaction = redaction;
     this.transaction = transaction;
     this.verdict = verdict;
@@ -89,13 +97,14 @@ public final class TransactionRedactor {
     return result.build().equals(transaction) ? transaction : markRedacted(result);
   }
 
-  /** For a commit that has inserted an erased node, and whose operations are pruned. */
-  public static Transaction removeBusinessKey(Transaction pruned) {
-    if (pruned.getMetadata().getBusinessKey().isEmpty()) {
-      return pruned;
+  /** For a pruned commit that has inserted an erased node, and for the dismissal of such work. */
+  public static Transaction removeBusinessKey(Transaction transaction) {
+    if (transaction.getMetadata().getBusinessKey().isEmpty()) {
+      return transaction;
     }
     return markRedacted(
-        pruned.toBuilder().setMetadata(pruned.getMetadata().toBuilder().clearBusinessKey()));
+        transaction.toBuilder()
+            .setMetadata(transaction.getMetadata().toBuilder().clearBusinessKey()));
   }
 
   /** Returns the verdict of a redacted transaction, without what can quote a value or a name. */
@@ -130,9 +139,7 @@ public final class TransactionRedactor {
       Operation operation = transaction.getOperations(index);
       NodeId parent = toNode(getParent(operation));
       NodeId created = findCreatedNode(index, operation);
-      if (parent != null
-          && created != null
-          && (redaction.containsNode(parent) || descendants.contains(parent))) {
+      if (parent != null && created != null && (isMember(parent) || descendants.contains(parent))) {
         descendants.add(created);
       }
     }
@@ -215,7 +222,7 @@ public final class TransactionRedactor {
   }
 
   private boolean erasesField(NodeId node, String field) {
-    return redaction.erasesField(node, field) || erasesNode(node);
+    return (redaction.hasField(field) && isMember(node)) || erasesNode(node);
   }
 
   private boolean erasesName(NodeId node) {
@@ -223,7 +230,13 @@ public final class TransactionRedactor {
   }
 
   private boolean erasesNode(NodeId node) {
-    return redaction.erasesNode(node) || (erasesDescendants && descendants.contains(node));
+    return (redaction.isWhole() && isMember(node))
+        || (erasesDescendants && descendants.contains(node));
+  }
+
+  private boolean isMember(NodeId node) {
+    NodeId target = retryTargets.get(node);
+    return redaction.containsNode(node) || (target != null && redaction.containsNode(target));
   }
 
   /** Returns null also for a malformed operation, which a stored failure can have. */

@@ -39,8 +39,7 @@ public final class TransactionStore {
 
   private final KeyValueStore store;
   private final LongConsumer chunkReserver;
-  private final Map<Long, Map<OperationKey, TransactionId>> resolveTargetsByHomeKey =
-      new HashMap<>(0);
+  private final Map<Long, Map<OperationKey, Resolution>> resolutionsByHomeKey = new HashMap<>(0);
   private long cachedTimestamp;
   private StoredChunk cachedChunk = StoredChunk.getDefaultInstance();
 
@@ -211,14 +210,24 @@ public final class TransactionStore {
       return stored;
     }
     TransactionId id = stored.getVerdict().getTransaction();
-    Map<OperationKey, TransactionId> targets =
-        resolveTargetsByHomeKey.computeIfAbsent(id.getHomeKey(), _ -> loadResolveTargets(id));
-    int count = 0;
-    while (targets.containsKey(new OperationKey(id, count))) {
-      count++;
+    TransactionId oldest = null;
+    for (int index = 0; ; index++) {
+      Resolution resolution = findResolutionBy(id, index);
+      if (resolution == null || resolution.getDismissed()) {
+        return oldest == null ? stored : stored.toBuilder().setOldestAttempt(oldest).build();
+      }
+      oldest = resolution.getTransaction();
     }
-    TransactionId oldest = targets.get(new OperationKey(id, count - 1));
-    return oldest == null ? stored : stored.toBuilder().setOldestAttempt(oldest).build();
+  }
+
+  /**
+   * Returns the work that an operation of the commit {@code id} has resolved, without its
+   * redirects. The first call for a home key reads all resolutions of that key.
+   */
+  public @Nullable Resolution findResolutionBy(TransactionId id, int operationIndex) {
+    return resolutionsByHomeKey
+        .computeIfAbsent(id.getHomeKey(), _ -> loadResolutions(id))
+        .get(new OperationKey(id, operationIndex));
   }
 
   public static boolean mayLackOldestAttempt(StoredTransaction stored) {
@@ -227,9 +236,9 @@ public final class TransactionStore {
         && !parseTransaction(stored).hasFirstAttempt();
   }
 
-  /** Returns the work that the home key of {@code id} has retried, by its committed resolve. */
-  private Map<OperationKey, TransactionId> loadResolveTargets(TransactionId id) {
-    Map<OperationKey, TransactionId> targets = new HashMap<>();
+  /** Returns the work that the home key of {@code id} has resolved, by its committed resolve. */
+  private Map<OperationKey, Resolution> loadResolutions(TransactionId id) {
+    Map<OperationKey, Resolution> targets = new HashMap<>();
     byte[] key = ShardKeys.getResolutionKey(id);
     for (byte[] prefix :
         List.of(
@@ -241,10 +250,10 @@ public final class TransactionStore {
           prefix,
           resolution -> {
             CommittedOperation resolve = resolution.getResolvedBy();
-            if (resolution.hasResolvedBy() && !resolution.getDismissed()) {
+            if (resolution.hasResolvedBy()) {
               targets.put(
                   new OperationKey(resolve.getTransaction(), resolve.getOperationIndex()),
-                  resolution.getTransaction());
+                  resolution.toBuilder().clearResolvedBy().clearRedirects().build());
             }
           });
     }

@@ -2,6 +2,7 @@ package io.nomadtree.simulator.deterministic;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.nomadtree.client.TransactionBuilder;
 import io.nomadtree.client.store.MemoryStore;
 import io.nomadtree.core.NodeId;
@@ -17,6 +18,7 @@ import io.nomadtree.server.simulation.SecretScanner;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 
@@ -122,6 +124,15 @@ abstract class ErasureTestBase extends ArchiveRestoreTestBase {
       }
     }
     return copies;
+  }
+
+  /** Sends an administrator's request, in which single quotes stand for double ones. */
+  final CompletableFuture<JsonNode> sendRequest(String route, String request) {
+    return cluster.getOffice(1).call(route, request.replace('\'', '"'));
+  }
+
+  final JsonNode callOffice(String route, String request) {
+    return simulation.await(sendRequest(route, request), 120_000);
   }
 
   final Map<String, Value> getFields(SimulatedDevice device, NodeId node) {

@@ -184,6 +184,13 @@ final class SimulatedCluster {
             .withRestoreTarget(settings.isRestoreTarget());
   }
 
+  /** Applies to the processes that start afterwards. */
+  void setRetention(RetentionPolicy value) {
+    settings =
+        new NodeSettings(value, settings.cacheBytes(), settings.evaluationBytes())
+            .withRestoreTarget(settings.isRestoreTarget());
+  }
+
   /** Founds the cluster at version 0, as release 0.4.0 did. Call it before the simulation runs. */
   void foundAtVersionZero() {
     maxClusterVersion = 0;

@@ -1,0 +1,178 @@
+package io.nomadtree.simulator.deterministic;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.nomadtree.client.Retry;
+import io.nomadtree.client.TransactionBuilder;
+import io.nomadtree.core.NodeId;
+import io.nomadtree.core.Placement;
+import io.nomadtree.core.TransactionIds;
+import io.nomadtree.protocol.FindTransactionsRequest;
+import io.nomadtree.protocol.TransactionId;
+import io.nomadtree.protocol.VerdictStatus;
+import io.nomadtree.server.proto.StoredErasure;
+import io.nomadtree.server.retention.RetentionPolicy;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Copies of an erased value in transactions that name none of the erased nodes. */
+class ErasureLinkScriptTest extends ErasureTestBase {
+  private static final String NOTE = SECRET + "-note";
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void removesTheBusinessKeyOfADismissal(boolean isPruned) {
+    TransactionId visit =
+        queue(
+            tx -> {
+              tx.setMetadata("visit", NOTE);
+              tx.insert(customer, NOTE, Map.of());
+            });
+    commit(office, tx -> tx.delete(customer));
+    sync(rep);
+    FindTransactionsRequest dismissal =
+        FindTransactionsRequest.newBuilder().setTransaction(dismiss(visit)).build();
+    if (isPruned) {
+      pruneHistory();
+      assertThat(
+              source
+                  .call(node -> node.findTransactions(SimulatedCluster.OPERATOR, dismissal))
+                  .getRecords(0)
+                  .getTransaction()
+                  .getOperationsList())
+          .isEmpty();
+    }
+
+    complete(operator.erase(customer));
+
+    assertThat(listCopies(store, NOTE)).isEmpty();
+  }
+
+  @Test
+  void keepsTheBusinessKeyOfAnotherDismissal() {
+    TransactionId visit =
+        queue(
+            tx -> {
+              tx.setMetadata("visit", "visit-1");
+              tx.set(customer, "phone", PHONE + "-late");
+              tx.insert(bolt, "visit", Map.of());
+            });
+    commit(office, tx -> tx.delete(bolt));
+    sync(rep);
+    dismiss(visit);
+
+    complete(operator.erase(customer, "phone"));
+
+    assertThat(listEvents())
+        .filteredOn(event -> event.at("/metadata/label").asText().equals("dismissal"))
+        .extracting(event -> event.at("/metadata/businessKey").asText())
+        .containsExactly("visit-1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void erasesTheFirstAttemptOfARedirectedRetry(boolean isWhole) {
+    TransactionId edit = queue(tx -> tx.set(bolt, "note", NOTE));
+    commit(office, tx -> tx.delete(bolt));
+    sync(rep);
+    assertThat(getVerdict(rep, retry(edit, bolt, customer)).getStatus())
+        .isEqualTo(VerdictStatus.COMMITTED);
+
+    complete(isWhole ? operator.erase(customer) : operator.erase(customer, "note"));
+
+    assertThat(listCopies(store, NOTE)).isEmpty();
+  }
+
+  @Test
+  void erasesTheFirstAttemptOfARedirectedRetryThatArrivesAfterTheRewrite() {
+    TransactionId edit = queue(tx -> tx.set(bolt, "note", NOTE));
+    commit(office, tx -> tx.delete(bolt));
+    sync(rep);
+    retry(edit, bolt, customer);
+
+    complete(operator.erase(customer, "note"));
+
+    assertThat(listCopies(store, NOTE)).isEmpty();
+  }
+
+  @Test
+  void erasesTheFirstAttemptOfARedirectedRetryThatHasFailed() {
+    TransactionId visit = queue(tx -> tx.insert(bolt, "visit", Map.of("text", NOTE)));
+    commit(office, tx -> tx.delete(bolt));
+    sync(rep);
+    TransactionId retry = retry(visit, bolt, customer);
+    StoredErasure erasure = operator.awaitRewrite(operator.erase(customer));
+    assertThat(getVerdict(rep, retry).getStatus()).isEqualTo(VerdictStatus.REFUSED);
+    dismiss(visit);
+
+    complete(erasure);
+
+    assertThat(listCopies(store, NOTE)).isEmpty();
+  }
+
+  @Test
+  void erasesADependentInThePartitionThatFailedWorkWasToCreate() {
+    NodeId[] order = new NodeId[1];
+    TransactionId first =
+        queue(tx -> order[0] = tx.insert(customer, "order", Map.of(), Placement.SPREAD));
+    TransactionId second = queue(tx -> tx.insert(order[0], "line", Map.of("text", NOTE)));
+    StoredErasure erasure = operator.awaitRewrite(operator.erase(customer));
+    sync(rep);
+    dismiss(first);
+    dismiss(second);
+
+    complete(erasure);
+
+    assertThat(listCopies(store, NOTE)).isEmpty();
+  }
+
+  @Test
+  void keepsACommittedRemovalInTheFeed() {
+    TransactionId removal = commit(rep, tx -> tx.set(customer, "phone", null));
+
+    complete(operator.erase(customer, "phone"));
+
+    assertThat(listEvents())
+        .filteredOn(
+            event -> event.get("transaction").asText().equals(TransactionIds.format(removal)))
+        .extracting(event -> event.at("/effects/0/field").asText())
+        .containsExactly("phone");
+    assertThat(listCopies(store, PHONE)).isEmpty();
+  }
+
+  private void pruneHistory() {
+    cluster.setRetention(new RetentionPolicy(Duration.ofSeconds(1), Duration.ofMinutes(1)));
+    restartNodes();
+    for (int round = 0; round < 10; round++) {
+      commit(office);
+      sync(rep);
+      simulation.runFor(5000);
+    }
+  }
+
+  private List<JsonNode> listEvents() {
+    return callOffice("GET /v1/feed", "{}").get("events").valueStream().toList();
+  }
+
+  private TransactionId queue(Consumer<TransactionBuilder> body) {
+    return rep.getDevice().transact(body).id();
+  }
+
+  private TransactionId retry(TransactionId id, NodeId from, NodeId to) {
+    Retry retry = Retry.of(id, rep.getDevice().getRefusals()).redirect(from, to);
+    return rep.getDevice().retry(retry).getFirst().id();
+  }
+
+  private TransactionId dismiss(TransactionId id) {
+    JsonNode reply =
+        callOffice(
+            "POST /v1/inbox/dismiss", "{'transaction':'%s'}".formatted(TransactionIds.format(id)));
+    return TransactionIds.parse(reply.at("/verdicts/0/transaction").asText());
+  }
+}
