@@ -42,7 +42,7 @@ Models that tested release 0.4.0 wrote 39 scripts against erasures. They have si
 | 3 | **Redaction removes an operand, and nothing else.** An erased operation keeps its kind, node and field. It is authorized and forwarded like the original, writes nothing, and consents to nothing. An erased guard is false. A name that a grant has still matches that grant | `TransactionRedactor`, `FieldGuards`, `Replayer`, `GrantedNames` |
 | 4 | **The feed reads what a commit wrote.** It never decides anything again on a history that an erasure can have changed | `CommittedMerges` |
 | 5 | **A value is as old as its origin.** A transaction that copies values, as a retry or a revert does, is late work if their source precedes the erasure, whatever its own base. That holds for the node after forwarding, and after the erasure has closed | `UploadFilter` and `WorkOrigins`, for retries and for work below a closed erasure |
-| 6 | **`erased` is proved.** Every copy that the product itself makes has a link to its source, and the search follows each kind of link. What it cannot follow or delete stays pending, or is listed | `MergedPairs` and `WorkOrigins`, in part |
+| 6 | **`erased` is proved.** Every copy that the product itself makes has a link to its source, and the search follows each kind of link. What it cannot follow or delete stays pending, or is listed | `MergedPairs`, `WorkOrigins`, `DuplicateFinder` |
 
 Rule 6 adds kinds of links, and rule 1 filters whatever they find. So a new link cannot reach a live node. Rule 3 gives rule 5 one thing to do at the commit: treat the operation as erased.
 
@@ -53,10 +53,10 @@ These were also written before their code.
 | Rule | Case | Rejected |
 |---|---|---|
 | 3 | **An erased source confirms any copy of earlier work.** A `copyOf` rule still needs the source to be live, readable and at a matching path, in which an erased name matches any name. Earlier work has a first attempt whose base is below `through` | A hash of the value, which confirms guesses. Keeping the value until all devices have synced, which delays `history` for weeks |
-| 5 | **The home shard decides whether a copy is late.** A retry is late unless its author read a redacted attempt, and no attempt was redacted for a node to which the retry is redirected. A revert names the erasures that its plan has waited for, and is planned again if the shard has another | Redacting the revert: it creates a deleted node again under a new ID, which is no member |
+| 5 | **The home shard decides whether a copy is late.** A retry is late unless its author read a redacted attempt, and no attempt was redacted for a node to which the retry is redirected. A revert names the erasures that its plan has waited for, and fails if the shard has another | Redacting the revert: it creates a deleted node again under a new ID, which is no member |
 | 5 | **Work that reopens an erasure is logged before its verdict is sent,** on its home shard, which reports it until a sweep has passed it | Waiting for the root in the sync |
 | 6 | **A failed attempt's node also stands for the node to which its last retry was redirected.** A dismissal loses its business key with the work that it dismisses | The redirects of all attempts: a redirect that a later one has corrected would erase another customer's value |
-| 6 | **A tombstone is the proof of a merge.** The rewrite reads all tombstones, and the report lists each duplicate that the search from the survivor has not found | Making it a member then: its seals and its descendants were not checked |
+| 6 | **A tombstone is the proof of a merge.** Each shard reads all its tombstones once, and the report lists each duplicate that the search from the survivor has not found | Making it a member then: its seals and its descendants were not checked |
 | 6 | **What the cluster cannot delete or wait for is listed:** a bucket's versions, and the stores whose records a restore has lost | Deleting versions, which are the operator's protection against a compromised cluster. Inventing device records, which carry pins and grants |
 | 5 | **A restore that loses the delete keeps its effect on late work.** Earlier work that had not committed cannot put a node below an erased one | Repeating the delete: at the cut the subtree can hold accounts that were moved out later, and resent orders need their parents |
 
@@ -141,6 +141,5 @@ Not measured: a sync whose base is below an erasure, a device's rewrite, and a c
   [The records are now encrypted](browser-erasure.md) under a key that the purge replaces. Other browsers were not searched.
 - A standby cluster keeps the values until it is promoted or replaced. The report only says so.
 - `diff` shows no mark for an erased value.
-- Rule 6 still lacks these links: a dismissal's business key, the first attempt of a redirected retry, merges of releases before 0.3.0, and a bucket's old versions. A restore to an earlier cut forgets pending stores, and opens the erased subtree again.
-  Repeating the delete there is no fix, because at the cut the subtree can hold accounts that were moved out later.
+- Rule 6 lists a duplicate from before 0.3.0, a bucket's versions and the stores that a restore has lost, and removes none of them. It does not follow a redirect to the failed attempts of another store.
 - No seeded test yet gives each value an owner, and searches all files independently of the member search.

@@ -250,7 +250,10 @@ export interface ErasureReport extends Erasure {
     movedNodes: string[];
     ensuredNames: string[];
     merges: string[];
+    duplicates: string[];
     retiredStores: LaggingStore[];
+    lostStores: LaggingStore[];
+    bucketVersions: boolean;
   };
   error: string | null;
 }

@@ -151,7 +151,15 @@ function Report({ id }: { id: string }) {
   if (!data) {
     return <ReplyState error={error} />;
   }
-  const { movedNodes, ensuredNames, merges, retiredStores } = data.notCovered;
+  const {
+    movedNodes,
+    ensuredNames,
+    merges,
+    duplicates,
+    retiredStores,
+    lostStores,
+    bucketVersions,
+  } = data.notCovered;
   return (
     <>
       <NoticeBanner notice={notice} />
@@ -204,8 +212,12 @@ function Report({ id }: { id: string }) {
                 <Nodes title="The names of ensured nodes" ids={ensuredNames} />
                 {merges.length > 0 && <p>The duplicates of these merges:</p>}
                 <Transactions ids={merges} />
+                <Nodes title="These duplicates" ids={duplicates} />
                 {retiredStores.length > 0 && <p>These retired stores:</p>}
                 <Stores stores={retiredStores} />
+                {lostStores.length > 0 && <p>These stores, whose records a restore has lost:</p>}
+                <Stores stores={lostStores} />
+                {bucketVersions && <p>The versions of deleted objects in the archive's bucket.</p>}
               </td>
             </tr>
           </tbody>

@@ -32,6 +32,17 @@ record ReportPrinter(PrintWriter output, boolean isJson) {
         "Not covered, because they were moved, merged or copied out", exclusions.get("movedNodes"));
     printList("Not covered: the names of the ensured nodes", exclusions.get("ensuredNames"));
     printList("Not covered: the duplicates of the merges", exclusions.get("merges"));
+    printList("Not covered: the duplicates", exclusions.path("duplicates"));
+    exclusions
+        .path("lostStores")
+        .forEach(
+            store ->
+                output.println(
+                    "Not covered, because a restore has lost its record: the "
+                        + describeStore(store)));
+    if (exclusions.path("bucketVersions").asBoolean()) {
+      output.println("Not covered: the versions of deleted objects in the archive's bucket.");
+    }
     exclusions
         .path("retiredStores")
         .forEach(store -> output.println("Not covered: the retired " + describeStore(store)));

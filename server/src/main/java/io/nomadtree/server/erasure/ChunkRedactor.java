@@ -9,6 +9,7 @@ import io.nomadtree.protocol.Operation;
 import io.nomadtree.protocol.OutboxRecord;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.TransactionId;
+import io.nomadtree.protocol.Verdict;
 import io.nomadtree.protocol.VerdictStatus;
 import io.nomadtree.server.proto.ShardWrites;
 import io.nomadtree.server.proto.StoredChunk;
@@ -89,6 +90,9 @@ final class ChunkRedactor {
       if (head.getRedirectsCount() > 0) {
         checkFirstAttempt(head);
       }
+      if (!head.getMetadata().getNodeCopies().isEmpty()) {
+        addLateCopies(head.getMetadata(), stored.getVerdict());
+      }
       StoredTransaction dismissed = origins.findDismissedWork(head);
       StoredTransaction result =
           dismissed != null || canHaveErasedValue(stored, head)
@@ -120,6 +124,20 @@ final class ChunkRedactor {
       if (!redactRecord(target, record).equals(record)) {
         target.result.setFirstChanged(getEarlier(target.result.getFirstChanged(), timestamp));
         target.result.setFirstKept(getEarlier(target.result.getFirstKept(), timestamp));
+      }
+    }
+  }
+
+  /** A revert can copy a member after the search, until its home shard knows the erasure. */
+  private void addLateCopies(Metadata metadata, Verdict verdict) {
+    for (Target target : targets) {
+      if (verdict.getStatus() == VerdictStatus.COMMITTED
+          && verdict.getTimestamp() > target.redaction.getErasure().getTimestamp()
+          && verdict.getTimestamp() <= target.redaction.getThrough()) {
+        CopyFinder.decodeCopies(metadata.getNodeCopies()).stream()
+            .filter(each -> target.redaction.containsNode(each.original()))
+            .limit(MemberCollector.MAX_EXCLUSION_COUNT - target.result.getLateCopiesCount())
+            .forEach(each -> target.result.addLateCopies(each.copy().toBytes()));
       }
     }
   }

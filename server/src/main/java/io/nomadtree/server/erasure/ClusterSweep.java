@@ -1,6 +1,7 @@
 package io.nomadtree.server.erasure;
 
 import io.nomadtree.protocol.TransactionId;
+import io.nomadtree.server.proto.ErasureExclusions;
 import io.nomadtree.server.proto.ErasureProgress;
 import io.nomadtree.server.proto.ErasureRequest;
 import io.nomadtree.server.proto.ErasureResponse;
@@ -231,6 +232,10 @@ final class ClusterSweep {
     for (SweepResult result : results) {
       if (result.getErasureId() == erasure.getId()) {
         kept.addAll(result.getKeptWorkList());
+        ErasureExclusions.Builder exclusions = updated.getExclusionsBuilder();
+        result.getLateCopiesList().stream()
+            .filter(copy -> !exclusions.getMovedNodesList().contains(copy))
+            .forEach(exclusions::addMovedNodes);
         if (result.getHasLinkedTransactions()) {
           updated.setHasLinkedTransactions(true);
         }

@@ -1,10 +1,13 @@
 package io.nomadtree.server.erasure;
 
+import com.google.protobuf.ByteString;
 import io.nomadtree.server.objectstore.ObjectStore;
 import io.nomadtree.server.proto.ErasureDocument;
 import io.nomadtree.server.proto.ErasureProgress;
 import io.nomadtree.server.proto.ErasureReport;
 import io.nomadtree.server.proto.ErasureRequest;
+import io.nomadtree.server.proto.ErasureResponse;
+import io.nomadtree.server.proto.LaggingStores;
 import io.nomadtree.server.proto.StoredErasure;
 import io.nomadtree.server.rpc.Futures;
 import io.nomadtree.server.runtime.Scheduler;
@@ -94,7 +97,12 @@ final class Eraser {
     ErasureProgress progress = erasure.getProgress();
     ErasureReport.Builder report =
         ErasureReport.newBuilder()
-            .setErasure(erasure.toBuilder().clearGrants().clearPlacementKeys().clearParentKeys());
+            .setErasure(
+                erasure.toBuilder()
+                    .clearGrants()
+                    .clearPlacementKeys()
+                    .clearParentKeys()
+                    .clearNewestStores());
     if (archive.findStore() != null) {
       report.setIsListedInArchive(
           progress.getCompletedAt() != 0 || (erasure.getThrough() != 0 && isArchived(erasure)));
@@ -161,6 +169,7 @@ final class Eraser {
               this::pollSweep,
               attachments::poll,
               this::pollPurge,
+              this::searchDuplicates,
               this::reopenErasures,
               this::completeErasures));
     } else if (restoredBackup != 0) {
@@ -263,6 +272,7 @@ final class Eraser {
   private CompletableFuture<Void> sealErasure(StoredErasure erasure) {
     return remover
         .seal(registry.loadDocument(erasure))
+        .thenCompose(this::addNewestStores)
         .thenComposeAsync(
             document -> {
               ErasureDocument.Builder sealed = document.toBuilder();
@@ -277,6 +287,28 @@ final class Eraser {
               return registry.saveDocument(sealed.build());
             },
             leadership);
+  }
+
+  /** A store that first downloads later cannot get the values. */
+  private CompletableFuture<ErasureDocument> addNewestStores(ErasureDocument document) {
+    return calls
+        .callAll(ErasureRequest.newBuilder().setListDevices(Long.MAX_VALUE))
+        .thenApply(
+            responses -> {
+              List<LaggingStores.Store> stores =
+                  responses.stream()
+                      .flatMap(each -> each.getDevices().getStoresList().stream())
+                      .toList();
+              ErasureDocument.Builder result = document.toBuilder();
+              result
+                  .getErasureBuilder()
+                  .setNewestStores(
+                      LaggingStores.newBuilder()
+                          .addAllStores(StoreLister.selectNewest(stores))
+                          .build()
+                          .toByteString());
+              return result.build();
+            });
   }
 
   private CompletableFuture<?> archiveErasures() {
@@ -336,6 +368,37 @@ final class Eraser {
             leadership);
   }
 
+  private CompletableFuture<?> searchDuplicates() {
+    return registry.runInOrder(
+        registry.listErasures(
+            each ->
+                isOpen(each)
+                    && each.getProgress().getPurgedAt() != 0
+                    && !each.getProgress().getHasSearchedDuplicates()),
+        erasure -> {
+          ClusterSweep.checkVersion(node.router());
+          return calls
+              .callAll(ErasureRequest.newBuilder().setListMissedDuplicates(erasure.getId()))
+              .thenComposeAsync(responses -> saveDuplicates(erasure, responses), leadership);
+        });
+  }
+
+  private CompletableFuture<Void> saveDuplicates(
+      StoredErasure erasure, List<ErasureResponse> responses) {
+    isRequested = true;
+    if (!responses.stream().allMatch(ErasureResponse::getIsDone)) {
+      return DONE;
+    }
+    List<ByteString> duplicates =
+        responses.stream()
+            .flatMap(each -> each.getDuplicatesList().stream())
+            .limit(MemberCollector.MAX_EXCLUSION_COUNT)
+            .toList();
+    return registry.updateProgress(
+        erasure,
+        progress -> progress.setHasSearchedDuplicates(true).addAllMissedDuplicates(duplicates));
+  }
+
   /** Another expiry of the archive needs another request. */
   private CompletableFuture<?> reopenErasures() {
     uncheckedTimestampsById
@@ -370,13 +433,29 @@ final class Eraser {
           if (progress.getExpiresArchive() && progress.getPurgedAt() != 0) {
             archive.expireThrough(progress.getPurgedAt());
           }
-          if (!progress.getIsClosed() || isInArchive(erasure) || attachments.isPending(erasure)) {
-            return DONE;
-          }
-          LOGGER.info("Erasure {} is complete", ErasureRegistry.formatId(erasure.getId()));
-          return registry.updateProgress(
-              erasure, updated -> updated.setCompletedAt(leadership.issueTimestamp()));
+          boolean isPending =
+              !progress.getIsClosed()
+                  || !progress.getHasSearchedDuplicates()
+                  || isInArchive(erasure)
+                  || attachments.isPending(erasure);
+          return isPending ? DONE : completeErasure(erasure);
         });
+  }
+
+  private CompletableFuture<Void> completeErasure(StoredErasure erasure) {
+    ObjectStore store = archive.findStore();
+    return (store == null ? CompletableFuture.completedFuture(false) : store.keepsVersions())
+        .thenComposeAsync(
+            keepsVersions -> {
+              LOGGER.info("Erasure {} is complete", ErasureRegistry.formatId(erasure.getId()));
+              return registry.updateProgress(
+                  erasure,
+                  progress ->
+                      progress
+                          .setHasArchiveVersions(keepsVersions)
+                          .setCompletedAt(leadership.issueTimestamp()));
+            },
+            leadership);
   }
 
   private boolean isInArchive(StoredErasure erasure) {

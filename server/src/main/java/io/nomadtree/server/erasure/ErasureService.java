@@ -9,14 +9,11 @@ import io.nomadtree.protocol.Merge;
 import io.nomadtree.protocol.Operation;
 import io.nomadtree.server.commit.Coordinator;
 import io.nomadtree.server.download.ClusterClock;
-import io.nomadtree.server.inspection.DeviceLister;
-import io.nomadtree.server.proto.DeviceRecord;
 import io.nomadtree.server.proto.ErasureDocument;
 import io.nomadtree.server.proto.ErasureMark;
 import io.nomadtree.server.proto.ErasureRequest;
 import io.nomadtree.server.proto.ErasureResponse;
 import io.nomadtree.server.proto.FormerName;
-import io.nomadtree.server.proto.LaggingStores;
 import io.nomadtree.server.proto.NodeInspection;
 import io.nomadtree.server.proto.ShardEntry;
 import io.nomadtree.server.proto.StoredErasure;
@@ -33,10 +30,9 @@ import io.nomadtree.server.rpc.ShardRouter;
 import io.nomadtree.server.shard.GrantedNames;
 import io.nomadtree.server.shard.Leadership;
 import io.nomadtree.server.shard.ReadGate;
-import io.nomadtree.server.shard.ShardKeys;
 import io.nomadtree.server.shard.TransactionStore;
-import io.nomadtree.server.storage.RangeCursor;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -49,8 +45,6 @@ import org.jspecify.annotations.Nullable;
 /** A shard leader's part in erasures. Confined to the shard's scheduler. */
 public final class ErasureService {
   private static final int MAX_LISTED_COUNT = 200;
-  private static final int MAX_LISTED_STORE_COUNT = 100;
-  private static final long REPORT_RETRY_MILLIS = 10_000;
   private static final long RESTORE_POLL_MILLIS = 200;
 
   /**
@@ -85,6 +79,8 @@ public final class ErasureService {
   private final UploadFilter filter;
   private final Sweeper sweeper;
   private final PurgePreparer purgePreparer;
+  private final DuplicateFinder duplicates;
+  private final KeptWorkReporter keptWork;
   private final Map<Long, CompletableFuture<Void>> registrationsById = new HashMap<>();
 
   private @Nullable Eraser eraser;
@@ -101,6 +97,8 @@ public final class ErasureService {
     filter = new UploadFilter(registry, leadership.getState(), node.router());
     sweeper = new Sweeper(leadership, registry, shard, node.purger::clearCaches);
     purgePreparer = new PurgePreparer(leadership);
+    duplicates = new DuplicateFinder(leadership);
+    keptWork = new KeptWorkReporter(leadership, new ErasureCalls(node.router()));
   }
 
   /** Returns whether a shard serves {@code request} while it awaits the tail of a restore. */
@@ -146,8 +144,9 @@ public final class ErasureService {
     if (registry.getLastTimestamp() == 0) {
       return coordinator.apply(request);
     }
-    CompletableFuture<UploadResponse> response = coordinator.apply(filter.redactUpload(request));
-    var _ = response.thenAccept(decided -> reportKeptWork(request, decided));
+    CompletableFuture<UploadResponse> response =
+        Futures.composeOn(Runnable::run, () -> coordinator.apply(filter.redactUpload(request)))
+            .thenCompose(decided -> recordKeptWork(request, decided));
     return request.getErasures().getRecordsCount() == 0
         ? response.thenApply(decided -> filter.addNotice(request, decided))
         : response.thenApplyAsync(
@@ -155,20 +154,16 @@ public final class ErasureService {
             leadership.getEnvironment().getBulkPool());
   }
 
-  /** A retired store can return after the last check. Its sync does not wait for the root. */
-  private void reportKeptWork(UploadRequest request, UploadResponse response) {
-    if (node.router().getClusterVersion().isActive(ClusterVersion.RELEASE_0_5)) {
-      filter.listKeptWork(request, response).forEach(this::sendKeptWork);
-    }
-  }
-
-  private void sendKeptWork(SweepResult work) {
-    Futures.onComplete(
-        new ErasureCalls(node.router())
-            .callRoot(ErasureRequest.newBuilder().setReportKeptWork(work)),
-        leadership,
-        _ -> {},
-        _ -> leadership.schedule(() -> sendKeptWork(work), REPORT_RETRY_MILLIS));
+  /** A retired store can return after the last check. */
+  private CompletableFuture<UploadResponse> recordKeptWork(
+      UploadRequest request, UploadResponse response) {
+    Collection<SweepResult> work =
+        node.router().getClusterVersion().isActive(ClusterVersion.RELEASE_0_5)
+            ? filter.listKeptWork(request, response)
+            : List.of();
+    return work.isEmpty()
+        ? CompletableFuture.completedFuture(response)
+        : Futures.composeOn(leadership, () -> keptWork.recordWork(work)).thenApply(_ -> response);
   }
 
   public CompletableFuture<ErasureResponse> handleRequest(ErasureRequest request) {
@@ -233,13 +228,29 @@ public final class ErasureService {
               .thenApply(_ -> response);
       case REPORT_KEPT_WORK -> {
         SweepResult work = request.getReportKeptWork();
-        getEraser().requireCheck(registry.getErasure(work.getErasureId()), work.getFirstKept());
-        yield CompletableFuture.completedFuture(response);
+        StoredErasure erasure = registry.getErasure(work.getErasureId());
+        boolean isSwept = erasure.getProgress().getSweptThrough() >= work.getFirstKept();
+        if (!isSwept) {
+          getEraser().requireCheck(erasure, work.getFirstKept());
+        }
+        yield CompletableFuture.completedFuture(response.setIsDone(isSwept));
       }
       case PREPARE_PURGE ->
           purgePreparer.preparePurge(request.getPreparePurge()).thenApply(response::setIsDone);
       case LIST_DEVICES ->
-          readOnBulkPool(() -> response.setDevices(listLaggingStores(request.getListDevices())));
+          readOnBulkPool(
+              () ->
+                  response.setDevices(
+                      createStoreLister().listLaggingStores(request.getListDevices())));
+      case LIST_LOST_STORES ->
+          readOnBulkPool(
+              () ->
+                  response.setDevices(
+                      createStoreLister()
+                          .listLostStores(registry.getErasure(request.getListLostStores()))));
+      case LIST_MISSED_DUPLICATES ->
+          duplicates.pollDuplicates(
+              registry.loadRedaction(registry.getErasure(request.getListMissedDuplicates())));
       case READ_RESOLUTION ->
           readOnBulkPool(
               () ->
@@ -300,32 +311,8 @@ public final class ErasureService {
     return eraser;
   }
 
-  private LaggingStores listLaggingStores(long revision) {
-    LaggingStores.Builder result = LaggingStores.newBuilder();
-    byte[] prefix = ShardKeys.getDevicePrefix();
-    try (RangeCursor cursor = new RangeCursor(leadership.getState().getStore())) {
-      for (cursor.seek(prefix); cursor.isWithin(prefix); cursor.next()) {
-        long homeKey = ShardKeys.getHomeKeyOfDevice(cursor.getKey());
-        DeviceRecord device = cursor.parseValue(DeviceRecord.parser());
-        if (!leadership.getRange().contains(homeKey) || device.getErasureRevision() >= revision) {
-          continue;
-        }
-        boolean isRetired = DeviceLister.isRetired(device);
-        int count =
-            isRetired
-                ? result.setRetiredCount(result.getRetiredCount() + 1).getRetiredCount()
-                : result.setCount(result.getCount() + 1).getCount();
-        if (count <= MAX_LISTED_STORE_COUNT) {
-          result
-              .addStoresBuilder()
-              .setSubject(ShardKeys.getSubject(cursor.getKey()))
-              .setHomeKey(homeKey)
-              .setSyncedAt(DeviceLister.getLastSync(device))
-              .setIsRetired(isRetired);
-        }
-      }
-    }
-    return result.build();
+  private StoreLister createStoreLister() {
+    return new StoreLister(leadership.getState().getStore(), leadership.getRange());
   }
 
   private Merge readMerge(CommittedOperation merge) {

@@ -19,6 +19,7 @@ import io.nomadtree.server.rpc.Futures;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -59,6 +60,7 @@ final class MemberCollector {
   private final List<NodeId> predecessors = new ArrayList<>();
 
   private final Set<TransactionId> unknownMerges = new LinkedHashSet<>();
+  private final Map<TransactionId, Set<NodeId>> sourcesByMerge = new LinkedHashMap<>();
 
   private final Map<CommittedOperation, CompletableFuture<Merge>> mergesByOperation =
       new HashMap<>();
@@ -174,6 +176,9 @@ final class MemberCollector {
             sources -> {
               for (int i = 0; i < merges.size(); i++) {
                 sources.get(i).forEach(source -> addCandidate(source, pending));
+                sourcesByMerge
+                    .computeIfAbsent(merges.get(i).getTransaction(), _ -> new HashSet<>())
+                    .addAll(sources.get(i));
                 if (sources.get(i).isEmpty()) {
                   unknownMerges.add(merges.get(i).getTransaction());
                 }
@@ -309,6 +314,12 @@ final class MemberCollector {
         .limit(MAX_EXCLUSION_COUNT)
         .forEach(node -> exclusions.addMovedNodes(node.toBytes()));
     unknownMerges.stream().limit(MAX_EXCLUSION_COUNT).forEach(exclusions::addMerges);
+    sourcesByMerge.forEach(
+        (merge, sources) -> {
+          if (!members.keySet().containsAll(sources)) {
+            exclusions.addUndoneMerges(merge);
+          }
+        });
     return ErasureDocument.newBuilder()
         .setErasure(
             erasure

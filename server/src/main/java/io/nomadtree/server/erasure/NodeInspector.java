@@ -141,7 +141,7 @@ record NodeInspector(Leadership leadership, ReadGate gate) {
     }
   }
 
-  private static TransactionId getTransactionId(Header header) {
+  static TransactionId getTransactionId(Header header) {
     return TransactionIds.create(header.writer().homeKey(), header.writer().nonce());
   }
 }

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.WireFormat;
 import io.nomadtree.core.ErasedOperations;
+import io.nomadtree.core.Resolutions;
 import io.nomadtree.protocol.ErasureNotice;
 import io.nomadtree.protocol.Operation;
 import io.nomadtree.protocol.OutboxRecord;
@@ -17,6 +18,7 @@ import io.nomadtree.server.proto.UploadResponse;
 import io.nomadtree.server.redaction.Redaction;
 import io.nomadtree.server.redaction.TransactionRedactor;
 import io.nomadtree.server.rpc.ClusterVersion;
+import io.nomadtree.server.rpc.Futures;
 import io.nomadtree.server.rpc.ShardRouter;
 import io.nomadtree.server.shard.ShardState;
 import io.nomadtree.server.storage.Messages;
@@ -40,6 +42,11 @@ record UploadFilter(ErasureRegistry registry, ShardState state, ShardRouter rout
   UploadRequest redactUpload(UploadRequest request) {
     if (registry.getLastTimestamp() == 0) {
       return request;
+    }
+    if (request.getTrial().hasErasureCount()
+        && request.getTrial().getErasureCount() < registry.getErasuresById().size()) {
+      throw Futures.createUnavailable(
+          "an erasure has begun since the history was read; try again later");
     }
     UploadRequest.Builder redacted = null;
     for (int index = 0; index < request.getTransactionsCount(); index++) {
@@ -68,10 +75,10 @@ record UploadFilter(ErasureRegistry registry, ShardState state, ShardRouter rout
       Transaction original = Transaction.parseFrom(bytes);
       Transaction result = original;
       for (StoredErasure erasure : erasures) {
-        if (isLateWork(request, original, erasure)) {
+        Redaction redaction = registry.loadRedaction(erasure);
+        if (isLateWork(request, original, redaction)) {
           result =
-              new TransactionRedactor(
-                      registry.loadRedaction(erasure), result, Verdict.getDefaultInstance())
+              new TransactionRedactor(redaction, result, Verdict.getDefaultInstance())
                   .redact(/* isResolved= */ false);
         }
       }
@@ -89,19 +96,34 @@ record UploadFilter(ErasureRegistry registry, ShardState state, ShardRouter rout
    * A retry is as old as its first attempt, unless its author had a redacted copy of that. Then any
    * value for an erased field is new.
    */
-  private boolean isLateWork(
-      UploadRequest request, Transaction transaction, StoredErasure erasure) {
-    if (createOrigins().findOriginBase(transaction).orElse(0) >= erasure.getTimestamp()) {
+  private boolean isLateWork(UploadRequest request, Transaction transaction, Redaction redaction) {
+    StoredErasure erasure = redaction.getErasure();
+    WorkOrigins origins = createOrigins();
+    if (origins.findOriginBase(transaction).orElse(0) >= erasure.getTimestamp()) {
       return false;
+    }
+    if (transaction.getBase() < erasure.getTimestamp()
+        || erasure.getRevision() == 0
+        || isRedirectedInto(transaction, redaction)) {
+      return true;
     }
     DeviceRecord device =
         state.getHomeCache().loadDevice(request.getSubject(), request.getHomeKey());
-    return transaction.getBase() < erasure.getTimestamp()
-        || erasure.getRevision() == 0
-        || (device != null
-            && !request.hasTrial()
-            && Math.max(device.getErasureRevision(), request.getErasures().getRevision())
-                < erasure.getRevision());
+    if (!request.hasErasures() && (device == null || request.hasTrial())) {
+      // The server enters no value, and can have read the attempt before its rewrite.
+      return !origins.canHaveNewValues(Resolutions.getFirstAttempt(transaction), redaction);
+    }
+    return Math.max(
+            device == null ? 0 : device.getErasureRevision(), request.getErasures().getRevision())
+        < erasure.getRevision();
+  }
+
+  /** No attempt was redacted for a node that it did not name. */
+  private static boolean isRedirectedInto(Transaction retry, Redaction redaction) {
+    return WorkOrigins.mapRedirects(retry.getRedirectsList()).entrySet().stream()
+        .anyMatch(
+            each ->
+                redaction.containsNode(each.getValue()) && !redaction.containsNode(each.getKey()));
   }
 
   private WorkOrigins createOrigins() {

@@ -122,6 +122,27 @@ record WorkOrigins(KeyValueStore store, TransactionStore transactions) {
     return TransactionFinder.findLatestRetry(store, work, 0, () -> loadAuthor(work));
   }
 
+  /**
+   * Returns whether the latest attempt of {@code work} can have a value that was entered after the
+   * erasure. Call it once the shard's transactions are rewritten.
+   */
+  boolean canHaveNewValues(TransactionId work, Redaction redaction) {
+    Resolution record = transactions.loadResolutionRecord(work);
+    if (transactions.loadLocation(work) == null
+        || (record != null
+            && record.hasWaitingAttempt()
+            && record.getWaitingAttempt().getHomeKey() != work.getHomeKey())) {
+      // Another store has made an attempt that waits after a restore.
+      return true;
+    }
+    StoredTransaction latest = findLatestRetry(work);
+    Transaction retry = latest == null ? null : TransactionStore.parseTransaction(latest);
+    return retry != null
+        && !new TransactionRedactor(redaction, retry, Verdict.getDefaultInstance())
+            .redact(/* isResolved= */ false)
+            .equals(retry);
+  }
+
   private String loadAuthor(TransactionId id) {
     StoredTransaction stored = transactions.loadTransaction(id);
     return stored == null ? "" : stored.getAuthor();

@@ -96,6 +96,11 @@ public final class EncryptedObjectStore implements ObjectStore {
   }
 
   @Override
+  public CompletableFuture<Boolean> keepsVersions() {
+    return store.keepsVersions();
+  }
+
+  @Override
   public void close() {
     store.close();
   }

@@ -54,6 +54,11 @@ public interface ObjectStore extends AutoCloseable {
     return CompletableFuture.completedFuture(null);
   }
 
+  /** Yields whether a deleted or replaced object can still be read as an earlier version. */
+  default CompletableFuture<Boolean> keepsVersions() {
+    return CompletableFuture.completedFuture(false);
+  }
+
   @Override
   default void close() {}
 }

@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
@@ -200,6 +201,11 @@ final class S3ObjectStore extends BlockingObjectStore {
                     .toList())
         .stream()
         .flatMap(List::stream);
+  }
+
+  @Override
+  public CompletableFuture<Boolean> keepsVersions() {
+    return submitRequest("read the versioning", this::hasVersioning);
   }
 
   /** A bucket that has had versioning keeps its versions. */

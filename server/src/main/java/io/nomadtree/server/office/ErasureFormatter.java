@@ -16,6 +16,7 @@ import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /** The JSON of an erasure and of its report. */
 final class ErasureFormatter {
@@ -43,7 +44,10 @@ final class ErasureFormatter {
   }
 
   static ObjectNode formatReport(
-      ClusterAccess cluster, ErasureReport report, List<LaggingStores> stores) {
+      ClusterAccess cluster,
+      ErasureReport report,
+      List<LaggingStores> stores,
+      List<LaggingStores> lostStores) {
     StoredErasure erasure = report.getErasure();
     ObjectNode json = formatSummary(cluster, erasure);
     if (report.hasIsListedInArchive()) {
@@ -54,7 +58,15 @@ final class ErasureFormatter {
       addPending(cluster, report, stores, pending);
     }
     ObjectNode exclusions = formatExclusions(erasure.getExclusions());
-    exclusions.set("retiredStores", formatStores(cluster, stores, /* isRetired= */ true));
+    ArrayNode duplicates = exclusions.putArray("duplicates");
+    erasure
+        .getProgress()
+        .getMissedDuplicatesList()
+        .forEach(node -> duplicates.add(NodeId.of(node).toString()));
+    exclusions.set(
+        "retiredStores", formatStores(cluster, stores, LaggingStores.Store::getIsRetired));
+    exclusions.set("lostStores", formatStores(cluster, lostStores, _ -> true));
+    exclusions.put("bucketVersions", erasure.getProgress().getHasArchiveVersions());
     json.set("notCovered", exclusions);
     return json.put("error", report.getError().isEmpty() ? null : report.getError());
   }
@@ -82,7 +94,7 @@ final class ErasureFormatter {
               pending,
               "devices",
               "Stores that have yet to sync with a current SDK: " + storeCount + ".")
-          .set("stores", formatStores(cluster, stores, /* isRetired= */ false));
+          .set("stores", formatStores(cluster, stores, store -> !store.getIsRetired()));
     }
     if (progress.getKeptWorkCount() > 0) {
       ArrayNode ids =
@@ -134,11 +146,11 @@ final class ErasureFormatter {
   }
 
   private static ArrayNode formatStores(
-      ClusterAccess cluster, List<LaggingStores> stores, boolean isRetired) {
+      ClusterAccess cluster, List<LaggingStores> stores, Predicate<LaggingStores.Store> filter) {
     ArrayNode json = Json.createObject().arrayNode();
     stores.stream()
         .flatMap(shard -> shard.getStoresList().stream())
-        .filter(store -> store.getIsRetired() == isRetired)
+        .filter(filter)
         .sorted(Comparator.comparingLong(LaggingStores.Store::getSyncedAt))
         .limit(MAX_LISTED_STORE_COUNT)
         .forEach(

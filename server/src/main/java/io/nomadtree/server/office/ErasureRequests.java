@@ -104,8 +104,8 @@ final class ErasureRequests {
   }
 
   /** Returns the timestamp up to which a snapshot can still show erased values, or 0. */
-  static long findUnrewrittenThrough(ClusterAccess cluster) {
-    return listReports(cluster).stream()
+  static long findUnrewrittenThrough(List<ErasureReport> reports) {
+    return reports.stream()
         .map(ErasureReport::getErasure)
         .filter(erasure -> erasure.getProgress().getRewrittenAt() == 0)
         .mapToLong(erasure -> erasure.getThrough() == 0 ? Long.MAX_VALUE : erasure.getThrough())
@@ -318,16 +318,24 @@ final class ErasureRequests {
 
   private static ObjectNode formatReport(ClusterAccess cluster, ErasureReport report) {
     long revision = report.getErasure().getRevision();
-    List<LaggingStores> stores =
-        ClusterAccess.await(
-                createCalls(cluster)
-                    .callAll(
-                        ErasureRequest.newBuilder()
-                            .setListDevices(revision != 0 ? revision : Long.MAX_VALUE)))
-            .stream()
-            .map(ErasureResponse::getDevices)
-            .toList();
-    return ErasureFormatter.formatReport(cluster, report, stores);
+    return ErasureFormatter.formatReport(
+        cluster,
+        report,
+        listStores(
+            cluster,
+            ErasureRequest.newBuilder().setListDevices(revision != 0 ? revision : Long.MAX_VALUE)),
+        report.getErasure().getIsRemovalLost()
+                && cluster.getClusterVersion().isActive(ClusterVersion.RELEASE_0_5)
+            ? listStores(
+                cluster, ErasureRequest.newBuilder().setListLostStores(report.getErasure().getId()))
+            : List.of());
+  }
+
+  private static List<LaggingStores> listStores(
+      ClusterAccess cluster, ErasureRequest.Builder request) {
+    return ClusterAccess.await(createCalls(cluster).callAll(request)).stream()
+        .map(ErasureResponse::getDevices)
+        .toList();
   }
 
   private static ErasureResponse callRoot(ClusterAccess cluster, ErasureRequest.Builder request) {

@@ -7,7 +7,6 @@ import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.server.auth.Principal;
 import io.nomadtree.server.erasure.CopyFinder;
 import io.nomadtree.server.shard.TransactionStore;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -66,17 +65,9 @@ record RevertIds(ClusterAccess cluster, IdempotencyKeys keys) implements CopyFin
         .readTransaction(
             revert,
             stored ->
-                decodeCopies(
+                CopyFinder.decodeCopies(
                     TransactionStore.parseTransaction(stored).getMetadata().getNodeCopies()))
         .orElse(List.of());
-  }
-
-  private static List<Copy> decodeCopies(ByteString encoded) {
-    List<Copy> copies = new ArrayList<>();
-    for (ByteBuffer ids = encoded.asReadOnlyByteBuffer(); ids.hasRemaining(); ) {
-      copies.add(new Copy(NodeId.read(ids), NodeId.read(ids)));
-    }
-    return copies;
   }
 
   private long deriveHomeKey(long nonce) {

@@ -215,8 +215,9 @@ final class Reverts {
             .put("outcome", "alreadyReverted")
             .put("revert", TransactionIds.format(id));
       }
-      NetChange change = loadChange(record);
-      if (isErasure(record) || change.nodes.contains(RuleParser.NODE)) {
+      List<ErasureReport> erasures = ErasureRequests.listReports(cluster);
+      NetChange change = loadChange(record, erasures);
+      if (isErasure(record, erasures) || change.nodes.contains(RuleParser.NODE)) {
         return addFailure(result, "neither an erasure nor a change of the rules can be reverted");
       }
       ServerDraft draft = new ServerDraft(cluster, id, base.getTree());
@@ -239,7 +240,7 @@ final class Reverts {
               .setBusinessKey(result.get("transaction").textValue());
       Transaction revert = draft.getTransaction().setMetadata(metadata).build();
       // The server has not seen the earlier reverts of a dry run, so it cannot judge this one.
-      Verdict verdict = base.hasRevert() ? null : uploadRevert(revert, plan);
+      Verdict verdict = base.hasRevert() ? null : uploadRevert(revert, plan, erasures.size());
       if (verdict == null || isCommitted(verdict)) {
         if (isDryRun) {
           base.addRevert(revert);
@@ -262,9 +263,9 @@ final class Reverts {
     }
   }
 
-  /** Call it after the base is read, so that the upload is redacted for each later erasure. */
-  private NetChange loadChange(TransactionRecord record) {
-    if (record.getVerdict().getTimestamp() - 1 <= ErasureRequests.findUnrewrittenThrough(cluster)) {
+  private NetChange loadChange(TransactionRecord record, List<ErasureReport> erasures) {
+    if (record.getVerdict().getTimestamp() - 1
+        <= ErasureRequests.findUnrewrittenThrough(erasures)) {
       // The revert would copy erased values from the history into new work.
       throw Futures.createUnavailable("an erasure has yet to rewrite the history; try again later");
     }
@@ -272,10 +273,10 @@ final class Reverts {
   }
 
   /** Any client can write the label and the key, but not in the name of the erasure's author. */
-  private boolean isErasure(TransactionRecord record) {
+  private static boolean isErasure(TransactionRecord record, List<ErasureReport> erasures) {
     Metadata metadata = record.getTransaction().getMetadata();
     return metadata.getLabel().equals(ERASURE_LABEL)
-        && ErasureRequests.listReports(cluster).stream()
+        && erasures.stream()
             .map(ErasureReport::getErasure)
             .anyMatch(
                 erasure ->
@@ -283,10 +284,11 @@ final class Reverts {
                         && erasure.getAuthor().equals(record.getAuthor()));
   }
 
-  private Verdict uploadRevert(Transaction revert, RevertPlan plan) {
+  private Verdict uploadRevert(Transaction revert, RevertPlan plan, int erasureCount) {
     Trial.Builder trial =
         Trial.newBuilder()
             .setStoresCommit(!isDryRun)
+            .setErasureCount(erasureCount)
             .addAllUnchangedFacts(plan.getUnchangedFacts());
     return cluster.getUploads().uploadTrial(revert, trial.build());
   }

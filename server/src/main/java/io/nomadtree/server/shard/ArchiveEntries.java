@@ -145,6 +145,8 @@ final class ArchiveEntries {
             READ_LEASES,
             PURGE_MARK,
             GRANTED_NAMES,
+            UNREPORTED_WORK,
+            MERGED_NODES,
             INDEX_STATE,
             INDEX_ENTRIES,
             INDEX_PENDING,

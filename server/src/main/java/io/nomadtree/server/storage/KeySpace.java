@@ -82,7 +82,13 @@ public enum KeySpace {
   SWEEP_JOB(220, KEPT, OMITTED, NO_VALUES),
   SWEEP_PROGRESS(221, KEPT, OMITTED, NO_VALUES),
   /** See {@code GrantedNames}. */
-  GRANTED_NAMES(222, KEPT, OMITTED, TRANSIENT);
+  GRANTED_NAMES(222, KEPT, OMITTED, TRANSIENT),
+
+  /** See {@code KeptWorkReporter}. */
+  UNREPORTED_WORK(223, KEPT, OMITTED, NO_VALUES),
+
+  /** The position of a scan, and below it what that has found. See {@code DuplicateFinder}. */
+  MERGED_NODES(224, KEPT, OMITTED, NO_VALUES);
 
   /** How each half of a split, which begins as a full copy, deletes the other half's keys. */
   public enum Split {

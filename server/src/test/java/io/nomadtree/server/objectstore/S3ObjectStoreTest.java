@@ -95,6 +95,7 @@ class S3ObjectStoreTest extends ObjectStoreContract {
       assertThat(versioned.listDirectory("a/b/").join()).isEqualTo(names.subList(1200, 1300));
       assertThat(versioned.listDirectory("a/").join()).containsExactly("a/b/");
       assertThat(versioned.listDirectory("").join()).containsExactly("a/");
+      assertThat(versioned.keepsVersions().join()).isTrue();
     }
   }
 }

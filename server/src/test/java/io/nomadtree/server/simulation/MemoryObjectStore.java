@@ -42,6 +42,8 @@ public final class MemoryObjectStore {
 
   private final List<String> readNames = new ArrayList<>();
 
+  private boolean hasVersioning;
+
   public MemoryObjectStore(Simulation simulation) {
     this.simulation = simulation;
   }
@@ -84,6 +86,10 @@ public final class MemoryObjectStore {
   }
 
   /** While the store is down, each request fails without effect. */
+  public void enableVersioning() {
+    hasVersioning = true;
+  }
+
   public void setDown(boolean value) {
     isDown = value;
   }
@@ -148,6 +154,11 @@ public final class MemoryObjectStore {
                       ? deletedObjects.putIfAbsent(name, objects.remove(name))
                       : null)
           .thenAccept(_ -> {});
+    }
+
+    @Override
+    public CompletableFuture<Boolean> keepsVersions() {
+      return CompletableFuture.completedFuture(hasVersioning);
     }
 
     @Override

@@ -11,7 +11,9 @@ import io.nomadtree.core.TransactionIds;
 import io.nomadtree.protocol.FindTransactionsRequest;
 import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.protocol.VerdictStatus;
+import io.nomadtree.server.proto.ErasureDocument;
 import io.nomadtree.server.proto.StoredErasure;
+import io.nomadtree.server.redaction.Redaction;
 import io.nomadtree.server.retention.RetentionPolicy;
 import java.time.Duration;
 import java.util.List;
@@ -144,6 +146,48 @@ class ErasureLinkScriptTest extends ErasureTestBase {
         .extracting(event -> event.at("/effects/0/field").asText())
         .containsExactly("phone");
     assertThat(listCopies(store, PHONE)).isEmpty();
+  }
+
+  @Test
+  void listsADuplicateThatTheSearchFromTheSurvivorHasMissed() {
+    commit(office, tx -> tx.merge(customer, bolt));
+    // The releases before 0.3.0 left no mark on the survivor.
+    ErasureDocument document =
+        operator.removeValues(bolt, "phone").toBuilder()
+            .setNodes(Redaction.encodeNodes(List.of(bolt)))
+            .build();
+
+    JsonNode report = operator.readJsonReport(complete(operator.register(document)));
+
+    assertThat(report.at("/notCovered/duplicates"))
+        .extracting(JsonNode::asText)
+        .containsExactly(customer.toString());
+  }
+
+  @Test
+  void listsNoDuplicateWhoseMergeIsReverted() {
+    TransactionId merge = commit(office, tx -> tx.merge(contact, bolt));
+    callOffice("POST /v1/revert", "{'transaction':'%s'}".formatted(TransactionIds.format(merge)));
+    callOffice(
+        "POST /v1/erasures/create",
+        "{'node':'%s','reason':'ticket','idempotencyKey':'1'}".formatted(bolt));
+
+    JsonNode report = operator.readJsonReport(complete(operator.listErasures().getFirst()));
+
+    assertThat(report.at("/nodeCount").asInt()).isEqualTo(1);
+    assertThat(report.at("/notCovered/duplicates")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void listsTheVersionsOfABucket(boolean hasVersioning) {
+    if (hasVersioning) {
+      store.enableVersioning();
+    }
+
+    JsonNode report = operator.readJsonReport(complete(operator.erase(customer)));
+
+    assertThat(report.at("/notCovered/bucketVersions").booleanValue()).isEqualTo(hasVersioning);
   }
 
   private void pruneHistory() {

@@ -2,6 +2,7 @@ package io.nomadtree.simulator.deterministic;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.server.auth.Grants;
 import io.nomadtree.server.erasure.ErasureCalls;
@@ -58,6 +59,12 @@ record ErasureOperator(Simulation simulation, SimulatedCluster cluster) {
 
   ErasureReport readReport(StoredErasure erasure) {
     return callRoot(ErasureRequest.newBuilder().setReadReport(erasure.getId())).getReport();
+  }
+
+  JsonNode readJsonReport(StoredErasure erasure) {
+    String request = "{\"id\":\"%016x\"}".formatted(erasure.getId());
+    return simulation.await(
+        cluster.getOffice(1).call("GET /v1/erasures/report", request), TIMEOUT_MILLIS);
   }
 
   List<StoredErasure> listErasures() {

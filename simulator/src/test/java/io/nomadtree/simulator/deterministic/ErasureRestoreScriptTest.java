@@ -139,6 +139,23 @@ class ErasureRestoreScriptTest extends ErasureTestBase {
   }
 
   @Test
+  void listsAStoreWhoseRecordIsLostUntilItSyncs() {
+    awaitBaseThrough(1);
+    long cut = commitAndArchive(office).getTimestamp();
+    SimulatedDevice tablet = addSubscriber();
+    StoredErasure erasure = operator.awaitRewrite(operator.erase(customer, "phone"));
+
+    restoreToCut(cut);
+
+    assertThat(operator.readJsonReport(erasure).at("/notCovered/lostStores"))
+        .extracting(each -> each.get("subject").asText())
+        .containsExactly(tablet.getPrincipal().subject());
+    sync(tablet);
+    assertThat(operator.readJsonReport(erasure).at("/notCovered/lostStores")).isEmpty();
+    assertThat(getFields(tablet, customer)).doesNotContainKey("phone");
+  }
+
+  @Test
   void appliesAGivenListToAnEarlierBackup() {
     BackupOperator.Backup backup = source.createBackup();
     StoredErasure erasure = operator.awaitRewrite(operator.erase(customer));

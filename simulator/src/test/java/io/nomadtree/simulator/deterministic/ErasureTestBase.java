@@ -127,12 +127,12 @@ abstract class ErasureTestBase extends ArchiveRestoreTestBase {
   }
 
   /** Sends an administrator's request, in which single quotes stand for double ones. */
-  final CompletableFuture<JsonNode> sendRequest(String route, String request) {
-    return cluster.getOffice(1).call(route, request.replace('\'', '"'));
+  final CompletableFuture<JsonNode> sendRequest(int nodeId, String route, String request) {
+    return cluster.getOffice(nodeId).call(route, request.replace('\'', '"'));
   }
 
   final JsonNode callOffice(String route, String request) {
-    return simulation.await(sendRequest(route, request), 120_000);
+    return simulation.await(sendRequest(1, route, request), 120_000);
   }
 
   final Map<String, Value> getFields(SimulatedDevice device, NodeId node) {
