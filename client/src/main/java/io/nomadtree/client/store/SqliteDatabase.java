@@ -1,7 +1,9 @@
 package io.nomadtree.client.store;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -98,6 +100,11 @@ final class SqliteDatabase implements AutoCloseable {
       update("VACUUM");
     } finally {
       trimLog();
+    }
+    // SQLite does not sync the truncation. It holds no lock on this file, which a close would drop.
+    Path log = file.resolveSibling(file.getFileName() + "-wal");
+    if (Files.exists(log)) {
+      StoreFiles.syncFile(log, StandardOpenOption.WRITE);
     }
   }
 

@@ -406,6 +406,8 @@ public final class SqliteStore implements DeviceStore {
       database.purgeFile();
     }
     main.purgeFile();
+    // An earlier process can have been killed between a deletion and its sync.
+    StoreFiles.syncDirectory(directory);
   }
 
   @Override

@@ -5,6 +5,7 @@ import java.nio.channels.AsynchronousFileChannel;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
@@ -39,24 +40,34 @@ final class StoreFiles {
 
   static void syncDirectory(Path directory) {
     if (isPosix(directory)) {
-      // An interrupt would close a FileChannel.
-      try (AsynchronousFileChannel channel = AsynchronousFileChannel.open(directory)) {
-        channel.force(true);
-      } catch (IOException e) {
-        throw createException("sync", directory, e);
-      }
+      syncFile(directory, StandardOpenOption.READ);
     }
   }
 
+  static void syncFile(Path file, StandardOpenOption access) {
+    // An interrupt would close a FileChannel.
+    try (AsynchronousFileChannel channel = AsynchronousFileChannel.open(file, access)) {
+      channel.force(true);
+    } catch (IOException e) {
+      throw createException("sync", file, e);
+    }
+  }
+
+  /** The files stay deleted after a power loss. */
   static void deleteFiles(Path directory, Predicate<String> isObsoleteName) {
+    boolean hasDeleted = false;
     try (DirectoryStream<Path> files =
         Files.newDirectoryStream(
             directory, file -> isObsoleteName.test(file.getFileName().toString()))) {
       for (Path file : files) {
         Files.delete(file);
+        hasDeleted = true;
       }
     } catch (IOException e) {
       throw createException("delete files in", directory, e);
+    }
+    if (hasDeleted) {
+      syncDirectory(directory);
     }
   }
 
