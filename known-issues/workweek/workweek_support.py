@@ -1,9 +1,5 @@
 """Builds operations, drives devices and awaits erasures, for the scripts of this directory."""
 
-import json
-
-from support import wait_until
-
 
 def create_insert(parent, name, /, **fields):
     return {"op": "insert", "parent": parent, "name": name, "fields": fields}
@@ -50,29 +46,3 @@ def open_synced_device(cluster, name, paths, *arguments):
     device.send_request("subscribe", paths=paths)
     sync_device(device)
     return device
-
-
-def complete_erasure(cluster, erasure_id, *devices):
-    """Expires the archive and syncs `devices` until the erasure's state is "erased". Prints and returns its report."""
-    cluster.call_api("/v1/erasures/expire-archive", {"id": erasure_id})
-
-    def is_erased():
-        for device in devices:
-            sync_device(device)
-        return cluster.call_api("/v1/erasures/report", id=erasure_id)["state"] == "erased"
-
-    has_ended = wait_until(is_erased, 120)
-    report = cluster.call_api("/v1/erasures/report", id=erasure_id)
-    if not has_ended:
-        raise RuntimeError(f"the erasure did not end: {report}")
-    print(f"report: {json.dumps(report)}")
-    return report
-
-
-def erase_phone(cluster, path):
-    """Starts an erasure of the field "phone" at `path`, and returns its ID."""
-    return cluster.call_api("/v1/erasures/create", {"node": path, "fields": ["phone"], "reason": "T-1"})["id"]
-
-
-def is_in_feed(cluster, text):
-    return text in json.dumps(cluster.call_api("/v1/feed"))
