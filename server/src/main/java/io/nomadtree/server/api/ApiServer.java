@@ -29,6 +29,8 @@ import org.jspecify.annotations.Nullable;
 /** Serves a {@link NodeService} over HTTP/1.1, as docs/reference/protocol.md describes. */
 public final class ApiServer implements AutoCloseable {
   private static final int MAX_HEADER_BYTES = TokenIssuer.MAX_TOKEN_LENGTH + 4_096;
+  static final long IDLE_TIMEOUT_MILLIS = 120_000;
+
   private static final long PERMIT_EXPIRY_INTERVAL_MILLIS = 250;
   private static final long DESCRIPTOR_COUNT_INTERVAL_MILLIS = 1_000;
 
@@ -48,6 +50,7 @@ public final class ApiServer implements AutoCloseable {
           .setInitialBufferSize(USUAL_HEADER_BYTES);
   private final ExecutorService codecPool;
   private final ApiLimits limits;
+  private final long idleTimeoutMillis;
   private final Admission admission;
   private final ConnectionTable connections;
   private final RequestRouter router;
@@ -58,7 +61,17 @@ public final class ApiServer implements AutoCloseable {
   /** Creates a server for {@code service} and for further routes of the node. */
   public ApiServer(
       NodeService service, Routes routes, TokenVerifier tokenVerifier, ApiLimits limits) {
+    this(service, routes, tokenVerifier, limits, IDLE_TIMEOUT_MILLIS);
+  }
+
+  ApiServer(
+      NodeService service,
+      Routes routes,
+      TokenVerifier tokenVerifier,
+      ApiLimits limits,
+      long idleTimeoutMillis) {
     this.limits = limits;
+    this.idleTimeoutMillis = idleTimeoutMillis;
     connections = new ConnectionTable(limits.maxConnections());
     codecPool = startCodecPool(threadCount + 1);
     admission = new Admission(limits, () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()));
@@ -157,7 +170,11 @@ public final class ApiServer implements AutoCloseable {
         .addLast(
             "connection",
             new HttpConnection(
-                channel, router::routeRequest, limits.stallTimeoutMillis(), tls != null));
+                channel,
+                router::routeRequest,
+                limits.stallTimeoutMillis(),
+                idleTimeoutMillis,
+                tls != null));
   }
 
   private void runPeriodically(Runnable task, long intervalMillis) {

@@ -18,6 +18,8 @@ import io.nomadtree.server.json.Arguments;
 import io.nomadtree.server.metrics.ApiMetrics;
 import io.nomadtree.server.metrics.NodeMetrics;
 import io.nomadtree.server.rpc.Futures;
+import io.nomadtree.server.runtime.Cancellation;
+import io.nomadtree.server.runtime.Failures;
 import io.nomadtree.server.runtime.HeapRegions;
 import io.nomadtree.server.sync.NodeService;
 import io.nomadtree.server.sync.SyncInput;
@@ -80,6 +82,7 @@ final class Exchange {
         BodyFormat.findByContentType(call.getHeader(HttpHeaderNames.CONTENT_TYPE))
             .orElse(BodyFormat.JSON);
     writer = new ReplyWriter(call);
+    call.setTimeoutReply(this::createErrorReply);
     call.setResponseHeader(HttpHeaderNames.CONTENT_TYPE, replyFormat.getMediaType());
   }
 
@@ -198,8 +201,18 @@ final class Exchange {
 
   private CompletableFuture<Void> writeJsonReply(
       JsonEndpoint endpoint, Upload upload, Arguments arguments) {
+    Cancellation cancellation = new Cancellation();
+    var _ =
+        call.getCompletion()
+            .exceptionally(
+                failure -> {
+                  cancellation.cancelRequest(Failures.describe(failure));
+                  return null;
+                });
     JsonNode reply =
-        endpoint.handler().handle(upload.principal, arguments, upload.ticket::reserveReplyMemory);
+        endpoint
+            .handler()
+            .handle(upload.principal, arguments, upload.ticket::reserveReplyMemory, cancellation);
     JsonReplyStream stream = new JsonReplyStream(writer);
     return streamReply(() -> stream.writeReply(reply), stream::isStarted);
   }
@@ -390,12 +403,19 @@ final class Exchange {
 
   /** Runs on the event loop, before any part of the reply is written. */
   private CompletableFuture<Void> writeError(Throwable failure) {
-    ErrorDetail error = recordError(failure);
-    if (!writer.isClosed()) {
-      call.setResponseHeader(HttpHeaderNames.CONTENT_TYPE, replyFormat.getMediaType());
-      HttpErrors.setStatus(call, error.getCode(), failure);
+    if (writer.isClosed()) {
+      var _ = recordError(failure);
+      return writer.getCompletion();
     }
-    return writer.writeLastPart(replyFormat.encodeMessage(error));
+    return writer.writeLastPart(createErrorReply(failure));
+  }
+
+  /** Sets the status and the headers, and returns the body. */
+  private ByteString createErrorReply(Throwable failure) {
+    ErrorDetail error = recordError(failure);
+    call.setResponseHeader(HttpHeaderNames.CONTENT_TYPE, replyFormat.getMediaType());
+    HttpErrors.setStatus(call, error.getCode(), failure);
+    return replyFormat.encodeMessage(error);
   }
 
   private ErrorDetail recordError(Throwable failure) {

@@ -24,6 +24,7 @@ import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.protocol.ErrorCode;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,6 +43,7 @@ final class HttpCall {
   private final CompletableFuture<Void> bodyEnd = new CompletableFuture<>();
   private final CompletableFuture<Void> completion = new CompletableFuture<>();
   private @Nullable Consumer<ByteBuf> bodyReceiver;
+  private @Nullable Function<NomadtreeException, ByteString> timeoutReply;
   private long bodyByteCount;
   private boolean isKeepAlive;
   private boolean isContinueDue;
@@ -101,7 +103,10 @@ final class HttpCall {
     return request.headers().get(name);
   }
 
-  /** Completes when the socket has taken the whole response, and fails if it closes before. */
+  /**
+   * Completes when the socket has taken the whole response. It fails if the socket closes or the
+   * call times out before.
+   */
   CompletableFuture<Void> getCompletion() {
     return completion;
   }
@@ -223,9 +228,38 @@ final class HttpCall {
     }
   }
 
+  /** {@code createReply} sets the status and the headers for an error, and returns the body. */
+  void setTimeoutReply(Function<NomadtreeException, ByteString> createReply) {
+    timeoutReply = createReply;
+  }
+
+  /**
+   * Ends the call as a closed connection does, and tells the client why. Returns false, and does
+   * nothing, if no reply is possible.
+   */
+  boolean tryReplyWithTimeout(long timeoutMillis) {
+    if (isResponseStarted || timeoutReply == null) {
+      return false;
+    }
+    NomadtreeException error =
+        new NomadtreeException(
+            ErrorCode.UNAVAILABLE,
+            "%s %s has made no progress for %d ms; a write can still take effect"
+                .formatted(getMethod(), path, timeoutMillis));
+    // The handler can still run, so the connection takes no further request.
+    isKeepAlive = false;
+    ByteString body = timeoutReply.apply(error);
+    failCall(error);
+    sendResponse(body);
+    return true;
+  }
+
   void handleClose() {
+    failCall(createClosedError());
+  }
+
+  private void failCall(NomadtreeException error) {
     bodyReceiver = null;
-    NomadtreeException error = createClosedError();
     completion.completeExceptionally(error);
     bodyEnd.completeExceptionally(error);
   }

@@ -23,15 +23,15 @@ import org.slf4j.LoggerFactory;
 /**
  * The last handler of a client's channel. It turns the decoded messages into one {@link HttpCall}
  * at a time, and stops reading while a message has to wait. Its one timer closes the connection if
- * that is idle, or if the client stalls. It runs on the event loop, except for the methods of
- * {@link ReplyBuffers.Reader}.
+ * that is idle, or if the client stalls. It is also the deadline of every request: a call for which
+ * no byte has moved within the idle timeout ends. It runs on the event loop, except for the methods
+ * of {@link ReplyBuffers.Reader}.
  */
 final class HttpConnection extends ChannelInboundHandlerAdapter implements ReplyBuffers.Reader {
   /** The user event that closes the connection after its present call. */
   static final Object DRAIN_EVENT = new Object();
 
   private static final Logger LOGGER = LoggerFactory.getLogger(HttpConnection.class);
-  private static final long IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(120);
 
   /** One read loop can otherwise decode 14,000 pipelined requests, which take 5 MB of heap. */
   private static final int MAX_WAITING_MESSAGE_COUNT = 32;
@@ -39,6 +39,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Reply
   private final Channel channel;
   private final Consumer<HttpCall> callHandler;
   private final long stallTimeoutNanos;
+  private final long idleTimeoutNanos;
   private final Queue<HttpObject> waitingMessages = new ArrayDeque<>(2);
   private @Nullable HttpCall call;
   private @Nullable Future<?> timer;
@@ -50,10 +51,15 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Reply
 
   /** With {@code usesTls}, the handshake must end within the stall timeout. */
   HttpConnection(
-      Channel channel, Consumer<HttpCall> callHandler, long stallTimeoutMillis, boolean usesTls) {
+      Channel channel,
+      Consumer<HttpCall> callHandler,
+      long stallTimeoutMillis,
+      long idleTimeoutMillis,
+      boolean usesTls) {
     this.channel = channel;
     this.callHandler = callHandler;
     stallTimeoutNanos = TimeUnit.MILLISECONDS.toNanos(stallTimeoutMillis);
+    idleTimeoutNanos = TimeUnit.MILLISECONDS.toNanos(idleTimeoutMillis);
     isWaitingForClient = usesTls;
   }
 
@@ -211,13 +217,18 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Reply
 
   /** No timeout that begins after this call ends before the next one. */
   private void checkProgress() {
-    long timeoutNanos = isWaitingForClient ? stallTimeoutNanos : IDLE_TIMEOUT_NANOS;
+    long timeoutNanos = isWaitingForClient ? stallTimeoutNanos : idleTimeoutNanos;
     long remainingNanos = lastProgressNanos + timeoutNanos - System.nanoTime();
     if (remainingNanos <= 0) {
-      abortConnection();
-      return;
+      if (isWaitingForClient
+          || call == null
+          || !call.tryReplyWithTimeout(TimeUnit.NANOSECONDS.toMillis(timeoutNanos))) {
+        abortConnection();
+        return;
+      }
+      remainingNanos = timeoutNanos;
     }
-    long delayNanos = Math.min(remainingNanos, Math.min(stallTimeoutNanos, IDLE_TIMEOUT_NANOS));
+    long delayNanos = Math.min(remainingNanos, Math.min(stallTimeoutNanos, idleTimeoutNanos));
     timer = channel.eventLoop().schedule(this::checkProgress, delayNanos, TimeUnit.NANOSECONDS);
   }
 }

@@ -3,6 +3,7 @@ package io.nomadtree.server.api;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.nomadtree.server.auth.Principal;
 import io.nomadtree.server.json.Arguments;
+import io.nomadtree.server.runtime.Cancellation;
 import java.util.function.LongConsumer;
 
 /**
@@ -19,7 +20,12 @@ public record JsonEndpoint(String route, Handler handler) {
      *
      * @param memoryReserver raises the heap that is reserved for the reply to at least the given
      *     byte count, or throws {@code OVERLOADED}
+     * @param cancellation is cancelled when the client has gone, and at the request's deadline
      */
-    ObjectNode handle(Principal principal, Arguments request, LongConsumer memoryReserver);
+    ObjectNode handle(
+        Principal principal,
+        Arguments request,
+        LongConsumer memoryReserver,
+        Cancellation cancellation);
   }
 }

@@ -35,6 +35,7 @@ import io.nomadtree.server.proto.StoredTransaction;
 import io.nomadtree.server.rpc.AnyShardCall;
 import io.nomadtree.server.rpc.Futures;
 import io.nomadtree.server.rpc.MissingShards;
+import io.nomadtree.server.runtime.Cancellation;
 import io.nomadtree.server.shard.TransactionStore;
 import io.nomadtree.server.sync.NodeService;
 import java.security.MessageDigest;
@@ -280,9 +281,16 @@ public final class AttachmentRoutes {
     }
   }
 
+  /** A part takes a fixed number of calls, and a stream of parts ends with its connection. */
   private ClusterAccess createAccess(Principal principal) {
     return new ClusterAccess(
-        service, reads, OfficeRuntime.SYSTEM, principal, _ -> {}, MissingShards.FORBIDDEN);
+        service,
+        reads,
+        OfficeRuntime.SYSTEM,
+        principal,
+        _ -> {},
+        new Cancellation(),
+        MissingShards.FORBIDDEN);
   }
 
   private Services getServices() {

@@ -117,10 +117,16 @@ public final class BackOffice {
   private JsonEndpoint createEndpoint(String route, Handler handler) {
     return new JsonEndpoint(
         route,
-        (principal, request, memoryReserver) ->
+        (principal, request, memoryReserver, cancellation) ->
             handler.handle(
                 new ClusterAccess(
-                    service, reads, runtime, principal, memoryReserver, MissingShards.FORBIDDEN),
+                    service,
+                    reads,
+                    runtime,
+                    principal,
+                    memoryReserver,
+                    cancellation,
+                    MissingShards.FORBIDDEN),
                 request));
   }
 }

@@ -17,6 +17,7 @@ import io.nomadtree.server.proto.TransactionIdList;
 import io.nomadtree.server.rpc.ClusterVersion;
 import io.nomadtree.server.rpc.Futures;
 import io.nomadtree.server.rpc.MissingShards;
+import io.nomadtree.server.runtime.Cancellation;
 import io.nomadtree.server.runtime.MemoryBudget;
 import io.nomadtree.server.shard.Epochs;
 import io.nomadtree.server.sync.NodeService;
@@ -41,6 +42,8 @@ import org.jspecify.annotations.Nullable;
  * Failures are {@link NomadtreeException}s. Thread-safe.
  *
  * @param memoryReserver see {@link io.nomadtree.server.api.JsonEndpoint.Handler}
+ * @param cancellation every call to the cluster takes {@link #reads} or {@link #service}, which
+ *     throw once the request is cancelled
  * @param missingShards applies to paths, to transactions that are read by ID, and to {@link
  *     InspectionCalls#foldAll}
  */
@@ -50,6 +53,7 @@ record ClusterAccess(
     OfficeRuntime runtime,
     Principal principal,
     LongConsumer memoryReserver,
+    Cancellation cancellation,
     MissingShards missingShards) {
   static <T> T await(CompletableFuture<T> future) {
     try {
@@ -57,6 +61,18 @@ record ClusterAccess(
     } catch (CompletionException e) {
       throw Futures.toError(e);
     }
+  }
+
+  @Override
+  public NodeService service() {
+    cancellation.checkNotCancelled();
+    return service;
+  }
+
+  @Override
+  public ReadServices reads() {
+    cancellation.checkNotCancelled();
+    return reads;
   }
 
   InspectionCalls getCalls() {
@@ -79,7 +95,8 @@ record ClusterAccess(
   }
 
   ClusterAccess withPrincipal(Principal other) {
-    return new ClusterAccess(service, reads, runtime, other, memoryReserver, missingShards);
+    return new ClusterAccess(
+        service, reads, runtime, other, memoryReserver, cancellation, missingShards);
   }
 
   /** Returns an access for each of {@code count} threads. Their reservations of heap add up. */
@@ -95,7 +112,9 @@ record ClusterAccess(
               memoryReserver.accept(Arrays.stream(reservedBytes).sum());
             }
           };
-      accesses.add(new ClusterAccess(service, reads, runtime, principal, reserver, missingShards));
+      accesses.add(
+          new ClusterAccess(
+              service, reads, runtime, principal, reserver, cancellation, missingShards));
     }
     return accesses;
   }
@@ -110,6 +129,7 @@ record ClusterAccess(
         runtime,
         principal,
         memoryReserver,
+        cancellation,
         new MissingShards(request.getFlag("partial")));
   }
 
@@ -125,7 +145,7 @@ record ClusterAccess(
   <T> T readLatest(BiFunction<ClusterAccess, LatestRead.Attempt, T> read) {
     return await(
         LatestRead.run(
-            reads,
+            reads(),
             attempt -> {
               ClusterAccess observed =
                   new ClusterAccess(
@@ -134,6 +154,7 @@ record ClusterAccess(
                       runtime,
                       principal,
                       memoryReserver,
+                      cancellation,
                       missingShards);
               return CompletableFuture.supplyAsync(
                   () -> read.apply(observed, attempt), runtime.executor());
@@ -147,7 +168,7 @@ record ClusterAccess(
   }
 
   Epochs getEpochs() {
-    return await(reads.clock().getEpochs());
+    return await(reads().clock().getEpochs());
   }
 
   int getEpoch() {
@@ -156,20 +177,20 @@ record ClusterAccess(
 
   /** Returns a timestamp that covers every acknowledged commit. */
   long getLatestTimestamp() {
-    return await(reads.clock().probeAll());
+    return await(reads().clock().probeAll());
   }
 
   /** Returns the timestamp under {@code key}, or else the latest one. */
   long getTimestamp(Arguments request, String key) {
     OptionalLong timestamp = findTimestamp(request, key);
     return timestamp.isPresent()
-        ? await(reads.clock().requirePast(timestamp.getAsLong(), request.getEpoch()))
+        ? await(reads().clock().requirePast(timestamp.getAsLong(), request.getEpoch()))
         : getLatestTimestamp();
   }
 
   /** Returns the timestamp under {@code key}, which can be in the future, unless it is latest. */
   OptionalLong findTimestamp(Arguments request, String key) {
-    return request.findTimestamp(key, millis -> await(reads.clock().resolveInstant(millis)));
+    return request.findTimestamp(key, millis -> await(reads().clock().resolveInstant(millis)));
   }
 
   /** Returns the date of {@code timestamp} in ISO 8601, or null for 0. */
@@ -190,7 +211,7 @@ record ClusterAccess(
   }
 
   long checkPast(long timestamp) {
-    return await(reads.clock().requirePast(timestamp));
+    return await(reads().clock().requirePast(timestamp));
   }
 
   /** Keeps the history above {@code timestamp} for a next page, by a lease on the node's shard. */
@@ -255,10 +276,10 @@ record ClusterAccess(
   }
 
   ClusterVersion getClusterVersion() {
-    return reads.router().getClusterVersion();
+    return reads().router().getClusterVersion();
   }
 
   void sleep(long millis) {
-    await(Futures.delay(reads.router().getScheduler(), millis));
+    await(Futures.delay(reads().router().getScheduler(), millis));
   }
 }

@@ -75,6 +75,9 @@ final class ErasureRequests {
     RevertIds reverts = new RevertIds(cluster, keys);
     ErasureChecks.checkMembers(
         cluster, ClusterAccess.await(remover.collectMembers(requested, reverts)), namesByField);
+    if (!isDryRun) {
+      cluster.cancellation().beginWrite();
+    }
     ErasureDocument document =
         ClusterAccess.await(remover.removeValues(requested, reverts, isDryRun));
     if (isDryRun) {

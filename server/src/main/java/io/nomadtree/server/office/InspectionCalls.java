@@ -3,12 +3,14 @@ package io.nomadtree.server.office;
 import static io.nomadtree.server.office.ClusterAccess.await;
 
 import io.nomadtree.core.NodeId;
+import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.server.proto.ComparisonQuery;
 import io.nomadtree.server.proto.InspectionRequest;
 import io.nomadtree.server.proto.InspectionResponse;
 import io.nomadtree.server.proto.NodeChange;
 import io.nomadtree.server.proto.ShardRequest;
 import io.nomadtree.server.proto.ShardResponse;
+import io.nomadtree.server.proto.StoredTransaction;
 import io.nomadtree.server.rpc.BudgetedCalls;
 import io.nomadtree.server.rpc.Futures;
 import io.nomadtree.server.rpc.ShardMap;
@@ -18,6 +20,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
@@ -32,6 +35,11 @@ record InspectionCalls(ClusterAccess access) {
   private static final int MAX_COMPARISON_BYTES = 4 << 20;
 
   private static final int USUAL_CHANGE_BYTES = 512;
+
+  /** Of the transactions of one batch, besides the last. */
+  private static final int MAX_TRANSACTION_BATCH_BYTES = 1 << 20;
+
+  private static final int USUAL_TRANSACTION_BYTES = 8 << 10;
 
   /** For a request without side effects, whose response can be large. */
   <T> T readOwner(
@@ -123,6 +131,36 @@ record InspectionCalls(ClusterAccess access) {
                     return changesByNode;
                   });
         });
+  }
+
+  /**
+   * Reads the transactions of {@code ids}, which is not empty, concurrently. If they are large it
+   * leaves the last ones out, but never the first. Checks no grants.
+   *
+   * @return an empty value for one without a verdict
+   */
+  Map<TransactionId, Optional<StoredTransaction>> readTransactions(List<TransactionId> ids) {
+    List<ShardResponse> responses =
+        readShards(
+            (calls, shardMap) -> {
+              List<BudgetedCalls.Call> reads = new ArrayList<>();
+              for (TransactionId id : ids) {
+                reads.add(
+                    new BudgetedCalls.Call(
+                        shardMap.getOwner(id.getHomeKey()),
+                        wrapRequest(InspectionRequest.newBuilder().setTransaction(id)),
+                        USUAL_TRANSACTION_BYTES));
+              }
+              return calls.callPrefix(reads, MAX_TRANSACTION_BATCH_BYTES);
+            });
+    Map<TransactionId, Optional<StoredTransaction>> transactionsById = new LinkedHashMap<>();
+    for (int index = 0; index < responses.size(); index++) {
+      InspectionResponse response = responses.get(index).getInspection();
+      transactionsById.put(
+          ids.get(index),
+          response.hasTransaction() ? Optional.of(response.getTransaction()) : Optional.empty());
+    }
+    return transactionsById;
   }
 
   private static <T, R> void putResults(List<T> items, List<R> results, Map<T, R> resultsByItem) {

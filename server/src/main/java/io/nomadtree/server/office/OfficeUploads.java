@@ -48,6 +48,7 @@ record OfficeUploads(ClusterAccess access) {
 
   /** Uploads a queue of one store without leaving a pin, and returns its verdicts. */
   List<Verdict> uploadTransactions(List<Transaction> transactions) {
+    access.cancellation().beginWrite();
     SyncRequest request =
         SyncRequest.newBuilder()
             // The office writes only what the active cluster version has.
@@ -89,6 +90,9 @@ record OfficeUploads(ClusterAccess access) {
 
   /** Returns the verdicts of a prefix of {@code transactions}, which have one base. */
   List<Verdict> uploadTrials(List<Transaction> transactions, Trial trial) {
+    if (trial.getStoresCommit()) {
+      access.cancellation().beginWrite();
+    }
     return await(
         Trials.uploadTrials(
             access.reads().router(),

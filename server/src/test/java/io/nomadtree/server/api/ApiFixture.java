@@ -43,19 +43,26 @@ final class ApiFixture implements AutoCloseable {
   }
 
   ApiFixture(ApiLimits limits, CorsPolicy cors) throws IOException {
+    this(limits, cors, List.of(), ApiServer.IDLE_TIMEOUT_MILLIS);
+  }
+
+  ApiFixture(
+      ApiLimits limits, CorsPolicy cors, List<JsonEndpoint> jsonEndpoints, long idleTimeoutMillis)
+      throws IOException {
     address = new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), Ports.findFreeBasePort(1));
     server =
         new ApiServer(
             service,
             new Routes(
                 List.of(),
-                List.of(),
+                jsonEndpoints,
                 List.of(),
                 (_, _, _) -> new CompletableFuture<>(),
                 _ -> () -> false,
                 cors),
             new TokenVerifier(key, null, InstantSource.system()),
-            limits);
+            limits,
+            idleTimeoutMillis);
     server.listen(address, null);
   }
 

@@ -6,6 +6,7 @@ import io.nomadtree.server.json.Arguments;
 import io.nomadtree.server.json.Json;
 import io.nomadtree.server.office.BackOffice;
 import io.nomadtree.server.office.OfficeRuntime;
+import io.nomadtree.server.runtime.Cancellation;
 import io.nomadtree.server.runtime.Scheduler;
 import io.nomadtree.server.simulation.SimulatedProcess;
 import io.nomadtree.server.sync.NodeCore;
@@ -46,18 +47,26 @@ final class SimulatedOffice {
 
   /** Sends an administrator's request. The result stays incomplete if the process ends. */
   CompletableFuture<JsonNode> call(String route, String request) {
-    JsonEndpoint endpoint =
-        endpoints.stream().filter(each -> each.route().equals(route)).findFirst().orElseThrow();
-    return CompletableFuture.supplyAsync(() -> handleRequest(endpoint, request), executor);
+    return call(route, request, new Cancellation());
   }
 
-  private static JsonNode handleRequest(JsonEndpoint endpoint, String request) {
+  CompletableFuture<JsonNode> call(String route, String request, Cancellation cancellation) {
+    JsonEndpoint endpoint =
+        endpoints.stream().filter(each -> each.route().equals(route)).findFirst().orElseThrow();
+    return CompletableFuture.supplyAsync(
+        () -> handleRequest(endpoint, request, cancellation), executor);
+  }
+
+  private static JsonNode handleRequest(
+      JsonEndpoint endpoint, String request, Cancellation cancellation) {
     try {
       Arguments arguments =
           new Arguments(Json.parse(request.getBytes(StandardCharsets.UTF_8)), "the request");
       // Parts of a reply are produced only while it is written.
       ByteArrayOutputStream reply = new ByteArrayOutputStream();
-      Json.write(endpoint.handler().handle(SimulatedCluster.OPERATOR, arguments, _ -> {}), reply);
+      Json.write(
+          endpoint.handler().handle(SimulatedCluster.OPERATOR, arguments, _ -> {}, cancellation),
+          reply);
       return Json.parse(reply.toByteArray());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
