@@ -95,6 +95,9 @@ export function listProblems(overview: Overview): string[] {
       return [
         ...(leader ? [] : [`${name} has no leader`]),
         ...(leader?.awaitsRestore ? [`${name} awaits a restore`] : []),
+        ...(leader?.failingTasks ?? []).map(
+          (task) => `${name}: ${task.name} keeps failing: ${task.error}`,
+        ),
         ...[...replicas]
           .filter(([, replica]) => replica.waitingFor !== "" && !replica.isTransitional)
           .map(([nodeId, replica]) => `${name} on node ${nodeId} waits for ${replica.waitingFor}`),

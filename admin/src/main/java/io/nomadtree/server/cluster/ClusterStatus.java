@@ -64,6 +64,7 @@ public record ClusterStatus(
    * One Raft group.
    *
    * @param leaderNodeId the node that serves it in the highest known term, or null
+   * @param failingTasks a sentence for each background task of the leader that keeps failing
    * @param replicas those on nodes that answered
    */
   public record Shard(
@@ -72,6 +73,7 @@ public record ClusterStatus(
       long storedBytes,
       int uploadsPerSecond,
       boolean awaitsRestore,
+      List<String> failingTasks,
       List<Replica> replicas) {}
 
   /**
@@ -315,6 +317,12 @@ public record ClusterStatus(
         figures.getStoredBytes(),
         figures.getUploadsPerSecond(),
         figures.getAwaitsRestore(),
+        figures.getFailingTasksList().stream()
+            .map(
+                task ->
+                    "%s has failed for %d s: %s"
+                        .formatted(task.getName(), task.getFailingMillis() / 1000, task.getError()))
+            .toList(),
         replicas);
   }
 

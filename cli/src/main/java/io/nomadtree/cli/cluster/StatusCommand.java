@@ -127,6 +127,7 @@ final class StatusCommand implements Callable<Integer> {
               .map(replica -> replica.nodeId() + ":" + replica.lag())
               .collect(Collectors.joining(" ")));
       placement.ifPresent(known -> printChange(output, known));
+      shard.failingTasks().forEach(task -> output.printf("       %s%n", task));
       for (ClusterStatus.Replica replica : shard.replicas()) {
         if (replica.waitingFor() != null) {
           output.printf("       node %d waits for %s%n", replica.nodeId(), replica.waitingFor());

@@ -50,7 +50,7 @@ final class SealWatcher {
                 .thenComposeAsync(last -> checkFrom(Math.max(last, 1)), leadership)
             : checkFrom(knownNumber + 1);
     Futures.onComplete(
-        check,
+        leadership.getTasks().monitorRun("checking the archive for a seal", check),
         leadership,
         _ -> scheduleCheck(),
         _ -> {

@@ -117,7 +117,11 @@ public final class BaseScheduler implements ErasureArchive {
   private void runBase(ArchiveManifest start) {
     heldTimestamp = start.getTimestamp();
     Futures.onComplete(
-        takeBase(start).thenComposeAsync(_ -> applyRetention(), leadership),
+        leadership
+            .getTasks()
+            .monitorRun(
+                "storing a base backup",
+                takeBase(start).thenComposeAsync(_ -> applyRetention(), leadership)),
         leadership,
         _ -> {
           lastError = "";

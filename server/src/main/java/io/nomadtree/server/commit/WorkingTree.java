@@ -302,14 +302,10 @@ final class WorkingTree implements TreeFacts {
         // It only looks new: a transaction of the chunk has reused the nonce in its ID.
         requestHistory(node, Lock.READ);
       }
-      throw explainInconsistency("node " + node + " is referenced but has no header");
+      // An operation that lacked a fact stopped halfway, which the later ones can notice.
+      throw needs.hasFactQueries() ? new MissingFact() : new MissingHeaderException(node);
     }
     return history.getLatest();
-  }
-
-  /** An operation that lacked a fact stopped halfway, which the later ones can notice. */
-  private RuntimeException explainInconsistency(String problem) {
-    return needs.hasFactQueries() ? new MissingFact() : new IllegalStateException(problem);
   }
 
   /**

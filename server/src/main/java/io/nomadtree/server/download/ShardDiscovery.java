@@ -44,8 +44,10 @@ final class ShardDiscovery {
       ReadServices services, String subject, Scope scope) {
     ShardDiscovery discovery = new ShardDiscovery(services, subject);
     discovery.tasks.add(ScanTask.createDelta(NodeId.ROOT, scope, scope));
-    return Futures.repeat(services.executor(), () -> services.router().route(discovery::runRound))
-        .handle((_, _) -> discovery.shardIds);
+    return Futures.recover(
+        Futures.repeat(services.executor(), () -> services.router().route(discovery::runRound))
+            .thenApply(_ -> discovery.shardIds),
+        discovery.shardIds);
   }
 
   /** Completes with whether another round is needed. */

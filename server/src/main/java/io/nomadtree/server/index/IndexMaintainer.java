@@ -188,7 +188,9 @@ final class IndexMaintainer {
   private void startRound() {
     long startMillis = leadership.getEnvironment().getMonotonicMillis();
     Futures.onComplete(
-        enqueueTask(this::runRound),
+        leadership
+            .getTasks()
+            .monitorRun("maintaining the server indexes", enqueueTask(this::runRound)),
         leadership,
         _ -> {
           // A build takes at most half of a core.

@@ -126,7 +126,11 @@ public final class IndexService {
     if (catalog.getVersion() > 0) {
       IndexRequest.Builder request = IndexRequest.newBuilder().setInstallCatalog(catalog);
       Futures.onComplete(
-          router.callAll(ShardRequest.newBuilder().setIndex(request)),
+          leadership
+              .getTasks()
+              .monitorRun(
+                  "publishing the catalog of indexes",
+                  router.callAll(ShardRequest.newBuilder().setIndex(request))),
           leadership,
           _ -> {},
           _ -> leadership.schedule(this::publishCatalog, RETRY_DELAY_MILLIS));

@@ -68,6 +68,10 @@ record ReplicaMetrics(
               "waiting",
               "1 if this replica neither votes nor serves, apart from moves and splits.",
               status -> status.getWaitingFor().isEmpty() || status.getIsTransitional() ? 0 : 1),
+          new Definition(
+              "failing_tasks",
+              "Background tasks of the leader that keep failing.",
+              ReplicaStatus::getFailingTasksCount),
           new Definition("term", "The Raft term.", status -> (double) status.getTerm()),
           new Definition(
               "commit_index",

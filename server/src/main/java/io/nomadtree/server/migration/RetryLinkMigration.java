@@ -101,10 +101,12 @@ public final class RetryLinkMigration {
       leadership.schedule(this::start, RETRY_DELAY_MILLIS);
       return;
     }
-    Futures.onComplete(
+    CompletableFuture<?> run =
         isRestored()
             ? CompletableFuture.allOf(sendCommittedLinks.run(), receiveWaitingLinks.run())
-            : sendCommittedLinks.run(),
+            : sendCommittedLinks.run();
+    Futures.onComplete(
+        leadership.getTasks().monitorRun("linking the retries of an earlier release", run),
         leadership.getExecutor(),
         _ -> {},
         _ -> leadership.schedule(this::start, RETRY_DELAY_MILLIS));

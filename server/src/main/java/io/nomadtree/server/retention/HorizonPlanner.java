@@ -83,11 +83,19 @@ public final class HorizonPlanner {
 
   public void start() {
     leadership.schedule(
-        this::collectPins,
+        this::runRound,
         Math.clamp(periodMillis / SAMPLES_PER_PERIOD, MIN_INTERVAL_MILLIS, MAX_INTERVAL_MILLIS));
   }
 
-  private void collectPins() {
+  private void runRound() {
+    Futures.onComplete(
+        leadership.getTasks().monitorRun("advancing the retention horizon", advanceHorizon()),
+        leadership.getExecutor(),
+        _ -> start(),
+        _ -> start());
+  }
+
+  private CompletableFuture<?> advanceHorizon() {
     long timestamp = leadership.issueTimestamp();
     long oldestRetained = Math.min(getTimestampAtAge(periodMillis), getResendHorizon());
     PinsRequest.Builder request =
@@ -95,22 +103,16 @@ public final class HorizonPlanner {
             .setFloor(timestamp)
             .setMaxWatermarkAge(maxWatermarkAge)
             .setExpiry(getTimestampAtAge(pinLifetimeMillis));
-    Futures.onComplete(
-        collectMinimum(ShardRequest.newBuilder().setPins(request))
-            .thenCompose(
-                pin ->
-                    collectMinimum(
-                        ShardRequest.newBuilder()
-                            .setProposeHorizon(Math.min(pin, oldestRetained)))),
-        leadership.getExecutor(),
-        horizon -> {
-          Futures.onComplete(
-              addSample(timestamp).thenCombine(advanceOwnHorizon.apply(horizon), (_, own) -> own),
-              leadership.getExecutor(),
-              this::publish,
-              _ -> start());
-        },
-        _ -> start());
+    return collectMinimum(ShardRequest.newBuilder().setPins(request))
+        .thenCompose(
+            pin ->
+                collectMinimum(
+                    ShardRequest.newBuilder().setProposeHorizon(Math.min(pin, oldestRetained))))
+        .thenComposeAsync(
+            horizon ->
+                addSample(timestamp).thenCombine(advanceOwnHorizon.apply(horizon), (_, own) -> own),
+            leadership.getExecutor())
+        .thenComposeAsync(this::publish, leadership.getExecutor());
   }
 
   private CompletableFuture<Long> collectMinimum(ShardRequest.Builder request) {
@@ -138,17 +140,13 @@ public final class HorizonPlanner {
         .exceptionally(_ -> List.of());
   }
 
-  private void publish(long horizon) {
+  private CompletableFuture<?> publish(long horizon) {
     EpochState epochState = leadership.getState().getEpochs().getState();
     long expiredTimestamp = getTimestampAtAge(resendPeriodMillis);
     if (epochState.getLastBackup() != 0 || expiredTimestamp != 0) {
       var _ = publishBackups(router, epochState, expiredTimestamp);
     }
-    Futures.onComplete(
-        router.callAll(ShardRequest.newBuilder().setSetHorizon(horizon)),
-        leadership.getExecutor(),
-        _ -> start(),
-        _ -> start());
+    return router.callAll(ShardRequest.newBuilder().setSetHorizon(horizon));
   }
 
   /** Returns the timestamp of the oldest backup whose restore still awaits resends. */

@@ -150,7 +150,11 @@ public final class PartitionMaintainer {
           startIfDue();
         };
     Futures.onComplete(
-        submitJob(compactor -> compactor.compactDirtyPartitions(dueTimestamp, now)),
+        leadership
+            .getTasks()
+            .monitorRun(
+                "storing heads and segments",
+                submitJob(compactor -> compactor.compactDirtyPartitions(dueTimestamp, now))),
         leadership.getExecutor(),
         isFull -> (isFull ? (Runnable) this::compactDirtyPartitions : finish).run(),
         failure -> {

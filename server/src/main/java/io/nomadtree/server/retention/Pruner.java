@@ -66,7 +66,9 @@ public final class Pruner {
 
   private void continuePass(long horizon) {
     Futures.onComplete(
-        runChunkUpdate(() -> pruneChunks(horizon)),
+        leadership
+            .getTasks()
+            .monitorRun("pruning transactions", runChunkUpdate(() -> pruneChunks(horizon))),
         leadership.getExecutor(),
         hasMore -> {
           if (hasMore) {

@@ -61,7 +61,11 @@ final class TreePruner {
 
   private void continuePass(long placementKey) {
     Futures.onComplete(
-        maintainer.submitJob(compactor -> computeStep(compactor, placementKey)),
+        leadership
+            .getTasks()
+            .monitorRun(
+                "pruning the tree",
+                maintainer.submitJob(compactor -> computeStep(compactor, placementKey))),
         leadership.getExecutor(),
         this::finishStep,
         _ -> {

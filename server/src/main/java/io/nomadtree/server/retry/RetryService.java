@@ -65,7 +65,12 @@ public final class RetryService {
         new RetryScheduler(
             leadership,
             leadership.getEnvironment()::getMonotonicMillis,
-            () -> new RetryPass(leadership, router, clock).run());
+            () ->
+                leadership
+                    .getTasks()
+                    .monitorRun(
+                        "retrying the work that waits after a restore",
+                        new RetryPass(leadership, router, clock).run()));
     scheduleRequestIfWaiting();
   }
 

@@ -56,6 +56,18 @@ public final class Futures {
     return new NomadtreeException(ErrorCode.INTERNAL, "internal error: " + cause, cause);
   }
 
+  /**
+   * Yields {@code fallback} if {@code future} fails. For work whose errors reach nobody else: a
+   * failure without an error code is a defect, and is logged.
+   */
+  public static <T> CompletableFuture<T> recover(CompletableFuture<T> future, T fallback) {
+    return future.exceptionally(
+        failure -> {
+          var _ = toError(failure);
+          return fallback;
+        });
+  }
+
   public static NomadtreeException createUnavailable(String message) {
     return new NomadtreeException(ErrorCode.UNAVAILABLE, message);
   }

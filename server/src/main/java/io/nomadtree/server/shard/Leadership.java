@@ -42,6 +42,7 @@ public final class Leadership implements Scheduler {
   private final Scheduler scheduler;
   private final Environment environment;
   private final ClusterTime time;
+  private final TaskMonitor tasks;
   private volatile KeyRange range;
 
   /**
@@ -74,6 +75,7 @@ public final class Leadership implements Scheduler {
     this.scheduler = scheduler;
     this.environment = environment;
     this.time = time;
+    tasks = new TaskMonitor(shardId, environment::getMonotonicMillis);
     // Earlier leaders can have served reads up to the ceiling.
     observe(Math.max(state.getCounters().getCeiling(), state.getCounters().getClock()));
   }
@@ -101,6 +103,10 @@ public final class Leadership implements Scheduler {
 
   public Environment getEnvironment() {
     return environment;
+  }
+
+  public TaskMonitor getTasks() {
+    return tasks;
   }
 
   public LogLatency getLogLatency() {

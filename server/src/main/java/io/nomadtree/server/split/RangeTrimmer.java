@@ -157,7 +157,11 @@ final class RangeTrimmer {
 
   private void continuePass(Pass pass, ByteString firstKey, Runnable onEnd) {
     Futures.onComplete(
-        pruner.runChunkUpdate(() -> runStep(pass, firstKey)),
+        leadership
+            .getTasks()
+            .monitorRun(
+                "deleting what a split has moved",
+                pruner.runChunkUpdate(() -> runStep(pass, firstKey))),
         leadership.getExecutor(),
         step -> {
           ByteString nextKey = step.nextKey;

@@ -105,16 +105,20 @@ public final class ShardMeter {
       boolean readsTree =
           range.contains(NodeId.ROOT.placementKey()) && !awaitsRestore.getAsBoolean();
       var _ =
-          CompletableFuture.runAsync(
-              () -> {
-                storedBytes =
-                    estimateBytes(measured)
-                        + leadership.getState().getStore().estimateUnflushedBytes();
-                if (readsTree) {
-                  topLevelKeys = readTopLevelKeys();
-                }
-              },
-              leadership.getEnvironment().getBulkPool());
+          leadership
+              .getTasks()
+              .monitorRun(
+                  "measuring the shard",
+                  CompletableFuture.runAsync(
+                      () -> {
+                        storedBytes =
+                            estimateBytes(measured)
+                                + leadership.getState().getStore().estimateUnflushedBytes();
+                        if (readsTree) {
+                          topLevelKeys = readTopLevelKeys();
+                        }
+                      },
+                      leadership.getEnvironment().getBulkPool()));
     }
   }
 

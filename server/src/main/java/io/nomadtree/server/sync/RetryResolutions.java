@@ -11,6 +11,7 @@ import io.nomadtree.protocol.Verdict;
 import io.nomadtree.protocol.VerdictStatus;
 import io.nomadtree.server.proto.FindDetail;
 import io.nomadtree.server.proto.ShardRequest;
+import io.nomadtree.server.rpc.Futures;
 import io.nomadtree.server.rpc.MissingShards;
 import io.nomadtree.server.rpc.ShardRouter;
 import java.util.ArrayList;
@@ -72,7 +73,7 @@ final class RetryResolutions {
                                   ? first.getResolution()
                                   : Resolutions.hideResolver(first.getResolution()))));
     }
-    return done.handle((_, _) -> resolutions);
+    return Futures.recover(done.thenApply(_ -> resolutions), resolutions);
   }
 
   /** Passes the record of {@code firstAttempt} to {@code consumer} if it has a resolution. */

@@ -298,6 +298,7 @@ final class ShardLeader {
       status.setServing(false).setWaitingFor("the conversion of the data of an earlier release");
     }
     devices.describe(status);
+    status.addAllFailingTasks(leadership.getTasks().listFailingTasks());
     status.setAwaitsRestore(backups.awaitsRestore());
   }
 

@@ -4,6 +4,7 @@ import io.nomadtree.protocol.ClusterMap;
 import io.nomadtree.protocol.ClusterShard;
 import io.nomadtree.server.replication.proto.GroupConfiguration;
 import io.nomadtree.server.replication.proto.GroupPlacement;
+import io.nomadtree.server.rpc.Futures;
 import io.nomadtree.server.rpc.ShardRouter;
 import io.nomadtree.server.runtime.Scheduler;
 import java.util.Collection;
@@ -123,7 +124,12 @@ final class LocalReplicas {
     replicasByGroupId.remove(groupId);
 
     deletingGroupIds.add(groupId);
-    var _ =
-        node.replication().deleteReplica(groupId).thenRun(() -> deletingGroupIds.remove(groupId));
+    Futures.onComplete(
+        node.replication().deleteReplica(groupId),
+        Runnable::run,
+        _ -> deletingGroupIds.remove(groupId),
+        error ->
+            LOGGER.warn(
+                "Group {}: cannot delete this node's replica: {}", groupId, error.getMessage()));
   }
 }

@@ -66,7 +66,9 @@ class HttpConnectionTest {
     EmbeddedChannel channel = new EmbeddedChannel();
     channel
         .pipeline()
-        .addLast(new HttpRequestDecoder(), new HttpConnection(channel, calls::add, 60_000, false));
+        .addLast(
+            new HttpRequestDecoder(),
+            new HttpConnection(channel, calls::add, 60_000, ApiServer.IDLE_TIMEOUT_MILLIS, false));
     int requestCount = 100;
 
     channel

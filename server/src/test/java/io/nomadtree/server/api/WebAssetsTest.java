@@ -51,7 +51,8 @@ class WebAssetsTest {
                         .pipeline()
                         .addLast(
                             new HttpServerCodec(),
-                            new HttpConnection(channel, handler, 60_000, false));
+                            new HttpConnection(
+                                channel, handler, 60_000, ApiServer.IDLE_TIMEOUT_MILLIS, false));
                   }
                 })
             .bind("127.0.0.1", 0)

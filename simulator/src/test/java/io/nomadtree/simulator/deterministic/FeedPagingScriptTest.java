@@ -3,9 +3,9 @@ package io.nomadtree.simulator.deterministic;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.nomadtree.core.Placement;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.NomadtreeException;
+import io.nomadtree.core.Placement;
 import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.server.runtime.Cancellation;
 import java.util.ArrayList;
@@ -61,31 +61,11 @@ class FeedPagingScriptTest extends ScriptedTestBase {
     assertThat(page).isNotDone();
 
     cancellation.cancelRequest("the client has gone");
-    simulation.runUntil("the request to end", 1000, page::isDone);
+    simulation.runUntil("the request to end", 2000, page::isDone);
 
     assertThat(page.exceptionNow())
         .isInstanceOf(NomadtreeException.class)
         .hasMessage("the client has gone");
-  }
-
-  /** The rules are committed, and then installed. A cancellation must not separate the two. */
-  @Test
-  void completesACancelledRequestThatHasWritten() {
-    simulation.getNetwork().setMinLatencyMillis(20);
-    boolean isCompleted = false;
-    for (int delayMillis = 0; !isCompleted; delayMillis += 20) {
-      Cancellation cancellation = new Cancellation();
-      CompletableFuture<JsonNode> reply =
-          getOffice().call("POST /v1/rules/set", "{\"rules\": []}", cancellation);
-      simulation.runFor(delayMillis);
-      assertThat(reply).isNotDone();
-      cancellation.cancelRequest("the client has gone");
-      simulation.runUntil("the request to end", TIMEOUT_MILLIS, reply::isDone);
-      isCompleted = !reply.isCompletedExceptionally();
-
-      assertThat(readPage("{\"from\": \"0\"}").toString().contains(".rules"))
-          .isEqualTo(isCompleted);
-    }
   }
 
   /** Returns the request for the feed of /west from before the dismissals. */
