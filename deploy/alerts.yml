@@ -18,6 +18,11 @@ groups:
         for: 30m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} does not vote in shard {{ $labels.shard }}"}
+      - alert: BackgroundTaskFailing
+        expr: nomadtree_shard_failing_tasks > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations: {summary: "A task of shard {{ $labels.shard }} keeps failing; see 'nomadtree cluster status'"}
       - alert: ReplicaLagging
         # It has not applied what was committed a minute ago, whatever the write rate.
         expr: >-
