@@ -24,6 +24,25 @@ The catalog is extended in the same log entry as a fold. As a step of its own it
 The catalog alone leaves the seeks for a block and for a node's children, because the filter has one entry for a block and its fields, and one for edges and references.
 A second filter omits the fields and references. Release 0.4.0 ignores it.
 
+## Result
+
+The script's first sync, in three alternating runs on an idle machine with 32 cores. It has one node, without TLS, rules or an archive. Each figure is the median CPU of seven syncs.
+
+| Commit | After 300,000 additions, s | After 4 million, s |
+|---|---|---|
+| `72cf84c0` | 0.19, 0.23, 0.19 | 1.47, 1.53, 1.41 |
+| `f4c89349` | 0.23, 0.11, 0.21 | 0.04, 0.02, 0.04 |
+
+The first column includes the JIT compiler, so it overstates the gain in the ratio. `FieldCatalogTest` counts the pages that ten first syncs read, each after a restart:
+
+| | After 2,000 sales | After 20,000 | Ratio |
+|---|---|---|---|
+| The cursor and the second filter, without a catalog | 12,823 | 80,983 | 6.3 |
+| With it | 6,253 | 7,050 | 1.13 |
+
+That test first counted all gets, and found a ratio of 2.6. Its cache is smaller than one directory, and each of its products has a block of its own.
+It now omits the directories, which are the cost that remains.
+
 ## What remains
 
 - A reader tests the filter of each segment once for each block, and a new leader gets each segment's directory. That is about 50 KB for 8 MiB of history.

@@ -169,3 +169,36 @@ The cause of the fall was not profiled. **The check of the answers has no result
 
 With them, `LibraryFaultTest` found 73 files in a store whose compaction hung, against its limit of 48: the inputs of running merges no longer counted. That bound protects reads, and the gain existed only in a model,
 so the change is now [an experiment](../experiments/flushes-during-merges/README.md). A merge of all runs can therefore still stop a saturated store's writes. Builds from `7f589ee8` to `c0070489` had it.
+
+## Twenty-five minutes with two profiles
+
+`CACHE_MIB=128 ARCHIVE=none bench/measure-endurance 28-30 31 1500` ran once at `72cf84c0`, which is after 0.4.0. It kept **69%**, so **the goal is still missed**. The cores were shared, and the machine's load
+varied between 80 and 190, so the rates prove little. The check of the answers was not awaited.
+The first profile of 90 s began at the start of the measurement, and the second after 20 minutes.
+
+| | First five minutes | Last five |
+|---|---|---|
+| Syncs/s | 107 | 74 |
+| CPU ms for each, by minute | 21 to 26 | 30 to 38 |
+| Stored MiB | 760 to 1,000 | 2,200 to 2,500 |
+| Retained history, s | 260 to 294 | 345 to 397 |
+| RocksDB's seeks, of one node's Java samples | 17% | 22% |
+| Its gets | 16% | 14% |
+| Folds, heads and pruning | 8% | 8% |
+| Compaction threads, of the nodes' CPU | 14% | 13% |
+
+Two things stand in the way:
+
+- **Seeks are the only large share that grew.** Most of them load a dirty partition. The rows of dirty partitions [now have a limit](bugs/dirty-partitions-exhaust-heap.md), of about 24,000 for each node here, against 200,000 accounts.
+  While any marker lacks a row, no new row lists its records, so nearly every such load seeks. A seek reads a block of each sorted run that has the partition. This cost is new since 0.4.0, and so does not explain the earlier hour.
+  The default caches hold 1.4 million rows.
+- **Merges of all runs get longer.** The longest merge of a store took about 35 s before the measurement, 55 to 85 s in its first five minutes, and 60 to 115 s later. A sync took up to 41 ms in the slowest minutes.
+  The stores grow alike, so these merges cluster, and the ratio depends on how many a window has.
+
+| Not built | Reason |
+|---|---|
+| The timestamps of the records in the stored marker | Each replica would get the marker when it applies a record, on the shard's scheduler. One such get for each load is 3.5% of the samples, and the listed records need gets too |
+| A larger share for the rows | It would fit this benchmark, and take the heap that small nodes lack |
+| Full merges at different times on each store | It would level the minutes, and leave the CPU of the merges as it is |
+
+[The field catalog](field-catalog.md) came after this run. It concerns only partitions with over 4 MiB of index. Its effect on this workload was not measured.
