@@ -41,7 +41,7 @@ public final class Download {
    * What the upload has established.
    *
    * @param coveredShardIds the shards for which {@code minimumWatermark} covers every commit that
-   *     they had acknowledged when the sync began
+   *     they had acknowledged when the sync began. It also exceeds their logical clocks of then
    */
   public record Start(Epochs epochs, long minimumWatermark, Set<Integer> coveredShardIds) {}
 
@@ -72,6 +72,7 @@ public final class Download {
   private @Nullable CompletableFuture<ScanRound> prefetchedRound;
   private @Nullable CursorState cursor;
   private Epochs epochs = Epochs.INITIAL;
+  private Set<Integer> committedShardIds = Set.of();
   private long from;
   private long pin;
   private long unsentByteCount;
@@ -170,6 +171,7 @@ public final class Download {
                       services,
                       createScan(known.getWatermark(), to),
                       shardId -> !start.coveredShardIds.contains(shardId),
+                      start.coveredShardIds,
                       confirmations));
     }
   }
@@ -186,6 +188,7 @@ public final class Download {
       Predicate<List<ByteString>> chunkReserver) {
     this.chunkReserver = chunkReserver;
     epochs = start.epochs;
+    committedShardIds = start.coveredShardIds;
     if (cursor != null) {
       epochs.checkCursor(cursor);
     }
@@ -329,7 +332,11 @@ public final class Download {
     ScanRound round = new ScanRound(shardMap, tasks, pageBytes);
     round.getTasksByShard().keySet().forEach(clocks::checkAvailable);
     return round.send(
-        services, createScan(from, selector.getWatermark()), selector::needsClock, confirmations);
+        services,
+        createScan(from, selector.getWatermark()),
+        selector::needsClock,
+        committedShardIds,
+        confirmations);
   }
 
   private ScanRequest createScan(long scanFrom, long to) {

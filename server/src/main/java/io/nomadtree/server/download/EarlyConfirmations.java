@@ -37,7 +37,9 @@ final class EarlyConfirmations {
     Map<Integer, CompletableFuture<Long>> termsByShard = new HashMap<>();
     for (ScanTask task : tasks) {
       int shardId = shardMap.getShardId(task.node().placementKey());
-      if (shardId != shardMap.getShardId(homeKey) && services.clock().isDistant(shardId)) {
+      if (shardId != shardMap.getShardId(homeKey)
+          && services.clock().isDistant(shardId)
+          && !services.leasedScans().expectsLocalScan(shardId)) {
         termsByShard.computeIfAbsent(
             shardId,
             _ ->

@@ -13,13 +13,15 @@ public record ReadServices(
     ClusterClock clock,
     TokenSigner signer,
     ScanBatcher scans,
+    LeasedScans leasedScans,
     PageCache pages,
     ValueCache values,
     Executor executor,
     MemoryBudget memory) {
 
   ReadServices withRouter(ShardRouter other) {
-    return new ReadServices(other, clock, signer, scans, pages, values, executor, memory);
+    return new ReadServices(
+        other, clock, signer, scans, leasedScans, pages, values, executor, memory);
   }
 
   /** Runs {@code read} as in {@link MemoryBudget#runRestartable}. */

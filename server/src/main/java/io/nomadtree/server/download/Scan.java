@@ -16,6 +16,7 @@ import io.nomadtree.server.tree.PendingSummaryException;
 import io.nomadtree.server.tree.TreeReader;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -57,6 +58,10 @@ final class Scan {
   /** Whether a commit above the watermark can have been acknowledged before the sync began. */
   private final boolean mayHaveLaterCommits;
 
+  /** Those of the request's tasks in ascending order, or none unless it accepts leases. */
+  private final long[] leasablePartitions;
+
+  private boolean hasLeftLeasablePartitions;
   private long byteCount;
   private boolean hasDiscardedStep;
 
@@ -81,6 +86,8 @@ final class Scan {
     this.limiter = limiter;
     this.isOnThisShard = isOnThisShard;
     tasks = new ArrayDeque<>(ScanTask.decode(request.getTasks()));
+    leasablePartitions =
+        request.getAcceptsLeases() ? ScanTask.listDistinctPartitions(tasks) : new long[0];
     long clock = state.getCounters().getClock();
     mayHaveLaterCommits = request.getNeedsClock() && clock > request.getTo();
     if (request.getNeedsClock()) {
@@ -115,6 +122,17 @@ final class Scan {
     LongStream.Builder keys = LongStream.builder();
     addReadKeys(task, keys);
     return keys.build().allMatch(admission::allows);
+  }
+
+  long[] getLeasablePartitions() {
+    return leasablePartitions;
+  }
+
+  /** Returns whether the finished scan is complete, and has read only the leasable partitions. */
+  boolean isReusable() {
+    return !hasLeftLeasablePartitions
+        && response.getRemainingTasks().isEmpty()
+        && !response.getHasLaterCommit();
   }
 
   private void checkAccess() {
@@ -177,6 +195,7 @@ final class Scan {
         && !(isSnapshotRead() && foreignTasks.size() + deferredTasks.size() > 0)) {
       ScanTask task = tasks.removeFirst();
       long placementKey = task.node().placementKey();
+      hasLeftLeasablePartitions |= Arrays.binarySearch(leasablePartitions, placementKey) < 0;
       if (!isOnThisShard.test(placementKey)) {
         foreignTasks.add(task);
       } else if (!isAdmitted(task, admission)) {

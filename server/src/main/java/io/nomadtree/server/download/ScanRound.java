@@ -10,6 +10,7 @@ import java.util.Collection;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
@@ -79,7 +80,10 @@ final class ScanRound {
       ReadServices services,
       ScanRequest template,
       IntPredicate needsClock,
+      Set<Integer> committedShardIds,
       EarlyConfirmations confirmations) {
+    LeasedScans.Round leased =
+        services.leasedScans().startRound(shardMap, tasksByShard.size(), committedShardIds);
     tasksByShard.forEach(
         (shardId, tasks) -> {
           ScanRequest request =
@@ -90,10 +94,18 @@ final class ScanRound {
                   .setAcceptsPageDigests(true)
                   .setAcceptsUncompressed(true)
                   .build();
-          ScanClient client = new ScanClient(services, shardMap.getShard(shardId), request);
           CompletableFuture<Long> term =
               request.getNeedsClock() ? confirmations.findTerm(shardId) : null;
-          responsesByShard.put(shardId, term == null ? client.scan() : client.scan(term));
+          responsesByShard.put(
+              shardId,
+              leased.runScan(
+                  shardId,
+                  tasks,
+                  request,
+                  sent -> {
+                    ScanClient client = new ScanClient(services, shardMap.getShard(shardId), sent);
+                    return term == null ? client.scan() : client.scan(term);
+                  }));
         });
     return CompletableFuture.allOf(responsesByShard.values().toArray(CompletableFuture<?>[]::new))
         .handle((_, _) -> this);

@@ -7,6 +7,7 @@ import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.server.auth.EndedTokens;
 import io.nomadtree.server.proto.HeadersRequest;
 import io.nomadtree.server.proto.HeadersResponse;
+import io.nomadtree.server.proto.PartitionLeaseSet;
 import io.nomadtree.server.proto.PathRequest;
 import io.nomadtree.server.proto.PathResponse;
 import io.nomadtree.server.proto.ScanRequest;
@@ -14,6 +15,7 @@ import io.nomadtree.server.proto.ScanResponse;
 import io.nomadtree.server.rpc.Futures;
 import io.nomadtree.server.shard.Leadership;
 import io.nomadtree.server.shard.PackedHistories;
+import io.nomadtree.server.shard.PartitionLeases;
 import io.nomadtree.server.shard.ReadGate;
 import io.nomadtree.server.shard.ReadKeys;
 import io.nomadtree.server.tree.Edge;
@@ -34,6 +36,7 @@ import java.util.stream.LongStream;
 public final class ScanService {
   private final Leadership leadership;
   private final ReadGate gate;
+  private final PartitionLeases leases;
   private final StepCache cache;
   private final long leadershipId;
   private final ScanPool pool;
@@ -42,12 +45,14 @@ public final class ScanService {
   public ScanService(
       Leadership leadership,
       ReadGate gate,
+      PartitionLeases leases,
       StepCache cache,
       ScanPool pool,
       ErasedNames erasedNames) {
     this.erasedNames = erasedNames;
     this.leadership = leadership;
     this.gate = gate;
+    this.leases = leases;
     this.cache = cache;
     leadershipId = cache.createLeadershipId();
     this.pool = pool;
@@ -79,11 +84,40 @@ public final class ScanService {
     }
     // The scan has read the shard's clock, which is current if the term is confirmed at any time
     // after the sync began.
-    return request.getNeedsClock() && !request.getSkipsConfirmation()
-        ? leadership
-            .confirm()
-            .thenCombine(continueScan(scan, request.getTo()), (_, response) -> response)
-        : continueScan(scan, request.getTo());
+    CompletableFuture<ScanResponse> result =
+        request.getNeedsClock() && !request.getSkipsConfirmation()
+            ? leadership
+                .confirm()
+                .thenCombine(continueScan(scan, request.getTo()), (_, response) -> response)
+            : continueScan(scan, request.getTo());
+    PartitionLeaseSet granted =
+        request.getAcceptsLeases() ? leases.recordScan(scan.getLeasablePartitions()) : null;
+    return granted == null
+        ? result
+        : result.thenCompose(
+            response -> describeReuse(scan, request, response.toBuilder().setLeases(granted)));
+  }
+
+  /** Adds {@code next_change} if the caller may give the result to other devices. */
+  private CompletableFuture<ScanResponse> describeReuse(
+      Scan scan, ScanRequest request, ScanResponse.Builder response) {
+    if (!scan.isReusable()) {
+      return CompletableFuture.completedFuture(response.build());
+    }
+    return CompletableFuture.supplyAsync(
+        () -> {
+          long nextChange = NodeHistory.LATEST;
+          try (TreeReader reader = leadership.getState().getTree().openReader()) {
+            for (long placementKey : scan.getLeasablePartitions()) {
+              long change = reader.getChangeLog().findFirstChange(placementKey, request.getFrom());
+              nextChange = change <= request.getTo() ? Math.min(nextChange, change) : nextChange;
+            }
+          }
+          // After the read, because pruning can remove records while it runs.
+          leadership.getState().checkRetained(request.getFrom());
+          return response.setNextChange(nextChange).build();
+        },
+        leadership.getEnvironment().getCommitPool());
   }
 
   /** Returns the chunk of a page that a scan has named, or an empty string. */

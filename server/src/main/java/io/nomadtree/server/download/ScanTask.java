@@ -153,6 +153,10 @@ record ScanTask(
     return Messages.parse(ChangePosition.parser(), Objects.requireNonNull(position));
   }
 
+  static long[] listDistinctPartitions(Collection<ScanTask> tasks) {
+    return tasks.stream().mapToLong(task -> task.node.placementKey()).sorted().distinct().toArray();
+  }
+
   static ByteString encode(Collection<ScanTask> tasks) {
     return encode(tasks, ScopeCodec.INLINE);
   }

@@ -61,7 +61,7 @@ final class ShardDiscovery {
     }
     ScanRound round = new ScanRound(shardMap, tasks, template.getPageBytes());
     return round
-        .send(services, template, _ -> false, EarlyConfirmations.NONE)
+        .send(services, template, _ -> false, Set.of(), EarlyConfirmations.NONE)
         .thenApply(
             _ -> {
               for (ScanResponse response : round.takeResponses(tasks)) {

@@ -68,7 +68,8 @@ public final class ErasureService {
       Coordinator coordinator,
       Pruner pruner,
       PartitionMaintainer maintainer,
-      Function<Redaction, CompletableFuture<?>> derivedEraser) {}
+      Function<Redaction, CompletableFuture<?>> derivedEraser,
+      Runnable cacheCleaner) {}
 
   private final Leadership leadership;
   private final Node node;
@@ -95,7 +96,15 @@ public final class ErasureService {
     registry = new ErasureRegistry(leadership);
     copies = new ErasureCopies(leadership, registry);
     filter = new UploadFilter(registry, leadership.getState(), node.router());
-    sweeper = new Sweeper(leadership, registry, shard, node.purger::clearCaches);
+    sweeper =
+        new Sweeper(
+            leadership,
+            registry,
+            shard,
+            () -> {
+              node.purger.clearCaches();
+              shard.cacheCleaner.run();
+            });
     purgePreparer = new PurgePreparer(leadership);
     duplicates = new DuplicateFinder(leadership);
     keptWork = new KeptWorkReporter(leadership, new ErasureCalls(node.router()));

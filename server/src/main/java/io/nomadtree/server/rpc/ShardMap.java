@@ -34,6 +34,9 @@ public final class ShardMap {
   private final long[] firstKeys;
   private final Map<Integer, Shard> shardsById = new HashMap<>();
 
+  /** Derived at its first use. */
+  private volatile @Nullable ShardQuorum quorum;
+
   /** The ranges of {@code shards} must cover all keys, in order. */
   public ShardMap(List<Shard> shards) {
     this.shards = List.copyOf(shards);
@@ -74,6 +77,15 @@ public final class ShardMap {
   /** Returns the shards in the order of their ranges. */
   public List<Shard> shards() {
     return shards;
+  }
+
+  public ShardQuorum getQuorum() {
+    ShardQuorum known = quorum;
+    if (known == null) {
+      known = ShardQuorum.of(shards);
+      quorum = known;
+    }
+    return known;
   }
 
   public boolean containsShard(int shardId) {

@@ -151,6 +151,7 @@ final class ArchiveEntries {
             INDEX_ENTRIES,
             INDEX_PENDING,
             POSITION_LEASES,
+            PARTITION_LEASES,
             SWEEP_JOB,
             SWEEP_PROGRESS -> {}
         case null -> {}

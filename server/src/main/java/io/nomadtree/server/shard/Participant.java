@@ -28,6 +28,7 @@ public final class Participant {
   private final ShardRouter router;
   private final LockTable lockTable;
   private final PositionLeases leases;
+  private final PartitionLeases partitionLeases;
   private final AttemptResolver resolver;
 
   public Participant(Leadership leadership, ShardRouter router) {
@@ -35,6 +36,7 @@ public final class Participant {
     this.router = router;
     lockTable = new LockTable(leadership);
     leases = new PositionLeases(leadership, lockTable);
+    partitionLeases = new PartitionLeases(leadership, lockTable, router);
     resolver = new AttemptResolver(leadership, router, lockTable, this::abortAttempt);
     for (List<PreparedRound> rounds : leadership.getState().getPreparedAttempts()) {
       for (PreparedRound round : rounds) {
@@ -66,6 +68,10 @@ public final class Participant {
 
   PositionLeases getLeases() {
     return leases;
+  }
+
+  public PartitionLeases getPartitionLeases() {
+    return partitionLeases;
   }
 
   AttemptResolver getResolver() {
@@ -146,7 +152,7 @@ public final class Participant {
                                     leadership.getState(), request.getQuery(), parentRange)),
                     leadership.getEnvironment().getCommitPool()));
     Futures.onComplete(
-        CompletableFuture.allOf(facts, logged, leased),
+        CompletableFuture.allOf(facts, logged, leased, partitionLeases.closeLeases(holder)),
         leadership.getExecutor(),
         _ -> result.complete(createResponse(holder, facts.join(), releaseCount, logged.join())),
         result::completeExceptionally);

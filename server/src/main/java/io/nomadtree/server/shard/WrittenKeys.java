@@ -59,6 +59,14 @@ final class WrittenKeys {
     return sortedKeys.length == 0;
   }
 
+  int getSize() {
+    return sortedKeys.length;
+  }
+
+  long getKey(int index) {
+    return sortedKeys[index];
+  }
+
   boolean contains(long key) {
     return (lowFilter & getLowBit(key)) != 0
         && (highFilter & getHighBit(key)) != 0

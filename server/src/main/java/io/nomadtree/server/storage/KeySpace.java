@@ -78,6 +78,7 @@ public enum KeySpace {
   INDEX_ENTRIES(82, KEPT, DERIVED, REDACTED),
   INDEX_PENDING(83, KEPT, OMITTED, NO_VALUES),
   POSITION_LEASES(90, KEPT, OMITTED, NO_VALUES),
+  PARTITION_LEASES(91, KEPT, OMITTED, NO_VALUES),
   /** The job that the root's leader has given all shards, and below it this shard's progress. */
   SWEEP_JOB(220, KEPT, OMITTED, NO_VALUES),
   SWEEP_PROGRESS(221, KEPT, OMITTED, NO_VALUES),

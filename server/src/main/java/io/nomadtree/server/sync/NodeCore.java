@@ -33,6 +33,7 @@ import io.nomadtree.server.commit.EvaluationMemory;
 import io.nomadtree.server.commit.FailureReasons;
 import io.nomadtree.server.download.ClusterClock;
 import io.nomadtree.server.download.LatestRead;
+import io.nomadtree.server.download.LeasedScans;
 import io.nomadtree.server.download.PageCache;
 import io.nomadtree.server.download.ReadServices;
 import io.nomadtree.server.download.ScanBatcher;
@@ -102,12 +103,15 @@ public final class NodeCore implements NodeService {
         .start();
     long downloadCacheBytes = settings.cacheBytes() / 5;
     PageCache pages = new PageCache(downloadCacheBytes / 2);
+    ClusterClock clock = new ClusterClock(router, environment, time);
+    LeasedScans leasedScans = new LeasedScans(router, clock, downloadCacheBytes / 8);
     services =
         new ReadServices(
             router,
-            new ClusterClock(router, environment, time),
+            clock,
             new TokenSigner(clusterKey),
             new ScanBatcher(router),
+            leasedScans,
             pages,
             new ValueCache(downloadCacheBytes / 4),
             environment.getCommitPool(),
@@ -136,6 +140,7 @@ public final class NodeCore implements NodeService {
             groupId -> groupId != ClusterMaps.METADATA_GROUP_ID,
             () -> {
               steps.clear();
+              leasedScans.clear();
               sources.clear();
               feedChunks.clear();
             });

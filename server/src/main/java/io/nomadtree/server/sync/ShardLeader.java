@@ -175,12 +175,14 @@ final class ShardLeader {
                 coordinator,
                 pruner,
                 maintainer,
-                redaction -> indexes.eraseEntries(redaction::erasesField, redaction.getThrough())),
+                redaction -> indexes.eraseEntries(redaction::erasesField, redaction.getThrough()),
+                participant.getPartitionLeases()::discardCachedAnswers),
             backups::awaitsRestore);
     scans =
         new ScanService(
             leadership,
             gate,
+            participant.getPartitionLeases(),
             shared.stepCache,
             shared.scanPool,
             new ErasedNames(erasures::findLastNameErasure));
@@ -419,6 +421,11 @@ final class ShardLeader {
           leases
               .handleRequest(request.getLease())
               .thenApply(leased -> response.setLease(leased).build());
+      case RENEW_PARTITION_LEASES ->
+          participant
+              .getPartitionLeases()
+              .renewLeases(request.getRenewPartitionLeases())
+              .thenApply(granted -> response.setPartitionLeases(granted).build());
       case HEADERS ->
           scans
               .readHeaders(request.getHeaders())

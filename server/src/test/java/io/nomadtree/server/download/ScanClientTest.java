@@ -42,12 +42,14 @@ final class ScanClientTest {
               ShardMap shardMap = ShardMap.createUniform(List.of(1), 1, 1);
               ShardRouter router = new ShardRouter(1, shardMap, process, process);
               router.addReplica(1, new FakeLeader());
+              ClusterClock clock = new ClusterClock(router, process, new ClusterTime(process));
               ReadServices services =
                   new ReadServices(
                       router,
-                      new ClusterClock(router, process, new ClusterTime(process)),
+                      clock,
                       new TokenSigner(new byte[32]),
                       new ScanBatcher(router),
+                      new LeasedScans(router, clock, 0),
                       new PageCache(1 << 20),
                       new ValueCache(0),
                       Runnable::run,

@@ -19,6 +19,7 @@ class DeterministicSimulationTest {
   private static final int SEED_COUNT = 300;
   private static final int CONFLICT_SEED_COUNT = 300;
   private static final int STORM_SEED_COUNT = 20;
+  private static final int LEASE_SEED_COUNT = 12;
   private static final int FOLD_SEED_COUNT = 20;
   private static final int RESEND_SEED_COUNT = 50;
   private static final int RESTORE_SEED_COUNT = 20;
@@ -86,6 +87,12 @@ class DeterministicSimulationTest {
   void commitsAtomicallyWhileOffersToWitnessesFail() {
     Seeds.runEach(STORM_SEED_COUNT, seed -> totals.addRun(StormScenario.run(seed)));
     totals.assertReached(List.of("commits", "fallbacks"), STORM_SEED_COUNT);
+  }
+
+  @Test
+  void coversAcknowledgedCommitsUnderPartitionLeases() {
+    Seeds.runEach(LEASE_SEED_COUNT, seed -> totals.addRun(LeaseScenario.run(seed)));
+    totals.assertReached(List.of("commits", "renewalsAfterLocalScans"), LEASE_SEED_COUNT);
   }
 
   @Test

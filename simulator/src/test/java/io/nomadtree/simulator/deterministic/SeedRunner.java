@@ -28,6 +28,7 @@ public final class SeedRunner {
       Map.ofEntries(
           Map.entry("full", Scenario::run),
           Map.entry("storm", StormScenario::run),
+          Map.entry("lease", LeaseScenario::run),
           Map.entry("fold", FoldScenario::run),
           Map.entry("conflict", ConflictScenario::run),
           Map.entry("archive", ArchiveScenario::run),
@@ -52,7 +53,7 @@ public final class SeedRunner {
   public static void main(String[] arguments) throws InterruptedException {
     if (arguments.length != 3 || !SCENARIOS.containsKey(arguments[0])) {
       System.err.println(
-          "usage: run-seeds full|storm|fold|conflict|archive|restore|resend|reorder|rules|orders|small FIRST_SEED SEED_COUNT");
+          "usage: run-seeds full|storm|lease|fold|conflict|archive|restore|resend|reorder|rules|orders|small FIRST_SEED SEED_COUNT");
       System.exit(2);
     }
     long firstSeed = Long.parseLong(arguments[1]);

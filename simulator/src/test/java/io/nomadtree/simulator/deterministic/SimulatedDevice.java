@@ -95,6 +95,10 @@ final class SimulatedDevice {
     pinnedUrl = cluster.getUrls().get(nodeId - 1);
   }
 
+  void unpin() {
+    pinnedUrl = null;
+  }
+
   /** Sends all later requests without claims, as the SDKs before 0.3.0 do. */
   void omitClaims() {
     convertRequest = request -> request.toBuilder().setProtocolVersion(1).clearClaims().build();

@@ -1,0 +1,191 @@
+package io.nomadtree.server.download;
+
+import io.nomadtree.server.proto.ScanRequest;
+import io.nomadtree.server.proto.ScanResponse;
+import io.nomadtree.server.rpc.ShardMap;
+import io.nomadtree.server.rpc.ShardQuorum;
+import io.nomadtree.server.rpc.ShardRouter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Answers scans of shared partitions, such as the root's and the price list's, on the node that
+ * serves the device. A lease makes a cached answer exact at a watermark. That the watermark covers
+ * the acknowledged commits follows from a read quorum: a write closes the lease on a write quorum
+ * before it commits, so a sync that begins later would have met a timestamp above the lease. One
+ * for each node; thread-safe.
+ */
+public final class LeasedScans {
+  /** More tasks on one shard are rarely the same for many devices. */
+  private static final int MAX_TASK_COUNT = 8;
+
+  /** After that the sync asks the partition's leader, and later ones probe another shard. */
+  private static final long PROBE_TIMEOUT_MILLIS = 50;
+
+  private final ShardRouter router;
+  private final ClusterClock clock;
+  private final ScanResultCache results;
+  private final Map<Integer, HeldLeases> leasesByShard = new ConcurrentHashMap<>();
+
+  /** Where in the map the search for a shard to probe begins. It differs between the nodes. */
+  private final AtomicInteger probeIndex;
+
+  public LeasedScans(ShardRouter router, ClusterClock clock, long maxBytes) {
+    this.router = router;
+    this.clock = clock;
+    results = new ScanResultCache(maxBytes);
+    probeIndex = new AtomicInteger(router.getNodeId());
+  }
+
+  public void clear() {
+    results.clear();
+  }
+
+  /** Returns whether the next scan of the shard will probably need no call. */
+  boolean expectsLocalScan(int shardId) {
+    HeldLeases leases = leasesByShard.get(shardId);
+    return leases != null && leases.expectsLocalScan();
+  }
+
+  /** {@code committedShardIds} have prepared this sync's upload, as in {@link Download.Start}. */
+  Round startRound(ShardMap shardMap, int scanCount, Set<Integer> committedShardIds) {
+    return new Round(shardMap, scanCount, committedShardIds);
+  }
+
+  /** The scans of one {@link ScanRound}. For one thread at a time. */
+  final class Round {
+    private final ShardMap shardMap;
+    private final Set<Integer> committedShardIds;
+
+    /** One scan goes to a leader, which checks the subject's access and logs the watermark. */
+    private int remainingLocalCount;
+
+    private @Nullable CompletableFuture<Boolean> probe;
+
+    private Round(ShardMap shardMap, int scanCount, Set<Integer> committedShardIds) {
+      this.shardMap = shardMap;
+      this.committedShardIds = committedShardIds;
+      remainingLocalCount = scanCount - 1;
+    }
+
+    /** Completes with the answer to {@code request}, from the cache or else from {@code sender}. */
+    CompletableFuture<ScanResponse> runScan(
+        int shardId,
+        List<ScanTask> tasks,
+        ScanRequest request,
+        Function<ScanRequest, CompletableFuture<ScanResponse>> sender) {
+      if (committedShardIds.contains(shardId)
+          || !shardMap.getQuorum().isUsable()
+          || tasks.size() > MAX_TASK_COUNT
+          || !tasks.stream().allMatch(ScanTask::hasCheck)) {
+        return sender.apply(request);
+      }
+      long[] partitions = ScanTask.listDistinctPartitions(tasks);
+      HeldLeases leases = leasesByShard.get(shardId);
+      HeldLeases.Range range = leases == null ? null : leases.findRange(partitions);
+      ScanResponse cached = range == null ? null : results.findResponse(request, range);
+      if (leases == null || range == null || cached == null || remainingLocalCount == 0) {
+        return callLeader(shardId, partitions, request, sender);
+      }
+      remainingLocalCount--;
+      return (request.getNeedsClock()
+              ? confirmOpen(shardId, range)
+              : CompletableFuture.completedFuture(true))
+          .thenCompose(
+              isCovered -> {
+                if (!isCovered) {
+                  return callLeader(shardId, partitions, request, sender);
+                }
+                leases.recordScan(partitions, /* isLocal= */ true);
+                return CompletableFuture.completedFuture(cached);
+              });
+    }
+
+    /**
+     * Completes with whether a read quorum proves that the lease was not closed when the sync
+     * began. The watermark, which is within the lease, exceeds the clocks of the committed shards.
+     */
+    private CompletableFuture<Boolean> confirmOpen(int shardId, HeldLeases.Range range) {
+      ShardQuorum quorum = shardMap.getQuorum();
+      if (!quorum.getDigest().equals(range.replicaSetsDigest()) || committedShardIds.isEmpty()) {
+        return CompletableFuture.completedFuture(false);
+      }
+      if (quorum.isReadQuorum(committedShardIds)) {
+        return CompletableFuture.completedFuture(true);
+      }
+      // A probe of a distant shard would only time out.
+      if (clock.isDistant(shardId)) {
+        return CompletableFuture.completedFuture(false);
+      }
+      if (probe == null) {
+        probe = probeFurtherShard(quorum);
+      }
+      // The known past includes the logical clock in the probe's answer.
+      return probe.thenApply(hasAnswered -> hasAnswered && clock.getKnownPast() < range.through());
+    }
+
+    /** Completes with whether a shard that completes the read quorum has answered in time. */
+    private CompletableFuture<Boolean> probeFurtherShard(ShardQuorum quorum) {
+      List<Integer> candidates = quorum.getShardIds();
+      int firstIndex = probeIndex.get();
+      for (int offset = 0; offset < candidates.size(); offset++) {
+        int shardId = candidates.get(Math.floorMod(firstIndex + offset, candidates.size()));
+        List<Integer> shardIds = new ArrayList<>(committedShardIds);
+        shardIds.add(shardId);
+        if (!leasesByShard.containsKey(shardId) && quorum.isReadQuorum(shardIds)) {
+          int nextIndex = firstIndex + offset + 1;
+          return probeShard(shardId)
+              .whenComplete(
+                  (hasAnswered, _) ->
+                      probeIndex.compareAndSet(firstIndex, hasAnswered ? firstIndex : nextIndex));
+        }
+      }
+      return CompletableFuture.completedFuture(false);
+    }
+  }
+
+  private CompletableFuture<Boolean> probeShard(int shardId) {
+    CompletableFuture<Boolean> hasAnswered = new CompletableFuture<>();
+    var timer =
+        router.getScheduler().schedule(() -> hasAnswered.complete(false), PROBE_TIMEOUT_MILLIS);
+    var _ =
+        clock
+            .probe(shardId)
+            .whenComplete(
+                (_, error) -> {
+                  timer.cancel();
+                  hasAnswered.complete(error == null);
+                });
+    return hasAnswered;
+  }
+
+  private CompletableFuture<ScanResponse> callLeader(
+      int shardId,
+      long[] partitions,
+      ScanRequest request,
+      Function<ScanRequest, CompletableFuture<ScanResponse>> sender) {
+    return sender
+        .apply(request.toBuilder().setAcceptsLeases(true).build())
+        .thenApply(
+            response -> {
+              if (response.hasLeases()) {
+                HeldLeases leases =
+                    leasesByShard.computeIfAbsent(
+                        shardId, _ -> new HeldLeases(shardId, router, clock));
+                leases.recordScan(partitions, /* isLocal= */ false);
+                leases.addLeases(response.getLeases());
+              }
+              if (response.hasNextChange()) {
+                results.addResponse(request, response);
+              }
+              return response;
+            });
+  }
+}
