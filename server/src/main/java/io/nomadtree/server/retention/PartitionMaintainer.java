@@ -11,10 +11,12 @@ import io.nomadtree.server.runtime.MemoryAccount;
 import io.nomadtree.server.shard.Leadership;
 import io.nomadtree.server.shard.ReadGate;
 import io.nomadtree.server.shard.ShardState;
+import io.nomadtree.server.storage.Messages;
 import io.nomadtree.server.tree.DirtyPartitions;
 import io.nomadtree.server.tree.PartitionCompactor;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -70,6 +72,12 @@ public final class PartitionMaintainer {
     sampleMillis = leadership.getEnvironment().getMonotonicMillis();
     sampledRecordCount = dirtyPartitions.getAdditionCount();
     dirtyPartitions.setListener(() -> leadership.execute(this::startIfDue));
+    gate.setIndexTruncator(
+        finish ->
+            submitJob(
+                compactor ->
+                    compactor.truncateIndexes(
+                        Messages.parse(ShardWrites.parser(), finish.getWrites()))));
     leadership.execute(this::startIfDue);
   }
 
@@ -172,13 +180,17 @@ public final class PartitionMaintainer {
     KeyRange range = leadership.getRange();
     return gate.admit(clock)
         .thenCompose(
-            admission ->
-                state
-                    .getTree()
-                    .getCompactionBudget()
-                    .supplyRestartable(
-                        leadership.getEnvironment().getBulkPool(),
-                        memory -> computeStep(job, range, clock, admission, memory)))
+            admission -> {
+              ReadGate.Admission folds = gate.admitFolds(clock);
+              Function<PartitionCompactor, T> foldingJob =
+                  compactor -> job.apply(compactor.setFoldLimits(computeLimits(clock, folds)));
+              return state
+                  .getTree()
+                  .getCompactionBudget()
+                  .supplyRestartable(
+                      leadership.getEnvironment().getBulkPool(),
+                      memory -> computeStep(foldingJob, range, clock, admission, memory));
+            })
         .thenComposeAsync(
             step -> {
               if (!range.equals(leadership.getRange())) {
@@ -189,6 +201,10 @@ public final class PartitionMaintainer {
                   : leadership.append(step.entry).thenApply(_ -> step.result);
             },
             leadership.getExecutor());
+  }
+
+  private static LongUnaryOperator computeLimits(long clock, ReadGate.Admission admission) {
+    return key -> Math.min(clock, admission.getLowestPendingTimestamp(key) - 1);
   }
 
   private <T> Step<T> computeStep(
@@ -202,7 +218,7 @@ public final class PartitionMaintainer {
             .getTree()
             .createCompactor(
                 range::contains,
-                key -> Math.min(clock, admission.getLowestPendingTimestamp(key) - 1),
+                computeLimits(clock, admission),
                 horizon,
                 router.getClusterVersion(),
                 memory);

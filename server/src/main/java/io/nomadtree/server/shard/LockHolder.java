@@ -51,6 +51,9 @@ final class LockHolder {
   /** Of the coordinator's log. It is from before the first answer, and so before the decision. */
   @Nullable CommitWitness witness;
 
+  /** See {@link ProvisionalFolds#truncateIndexes}. */
+  @Nullable CompletableFuture<?> truncation;
+
   /** Whether the {@link AttemptResolver}'s last call to its coordinator has failed. */
   boolean hasFailedCall;
 

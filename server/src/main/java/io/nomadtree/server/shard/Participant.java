@@ -30,6 +30,7 @@ public final class Participant {
   private final PositionLeases leases;
   private final PartitionLeases partitionLeases;
   private final AttemptResolver resolver;
+  private final ProvisionalFolds folds;
 
   public Participant(Leadership leadership, ShardRouter router) {
     this.leadership = leadership;
@@ -38,6 +39,7 @@ public final class Participant {
     leases = new PositionLeases(leadership, lockTable);
     partitionLeases = new PartitionLeases(leadership, lockTable, router);
     resolver = new AttemptResolver(leadership, router, lockTable, this::abortAttempt);
+    folds = new ProvisionalFolds(leadership, router, resolver);
     for (List<PreparedRound> rounds : leadership.getState().getPreparedAttempts()) {
       for (PreparedRound round : rounds) {
         LockHolder holder =
@@ -76,6 +78,10 @@ public final class Participant {
 
   AttemptResolver getResolver() {
     return resolver;
+  }
+
+  ProvisionalFolds getFolds() {
+    return folds;
   }
 
   LockTable getLockTable() {
@@ -224,7 +230,12 @@ public final class Participant {
     }
     lockTable.cancelWaitersOf(finish.getAttempt());
     // Also without a holder: only the log proves that this replica is not a deposed leader.
-    CompletableFuture<Void> logged = leadership.append(ShardEntry.newBuilder().setFinish(finish));
+    ShardEntry.Builder entry = ShardEntry.newBuilder().setFinish(finish);
+    CompletableFuture<?> truncation = holder == null ? null : folds.truncateIndexes(holder, finish);
+    CompletableFuture<Void> logged =
+        truncation == null
+            ? leadership.append(entry)
+            : truncation.thenComposeAsync(_ -> leadership.append(entry), leadership.getExecutor());
     if (holder != null) {
       leadership.whenDone(logged, () -> lockTable.release(holder));
     }

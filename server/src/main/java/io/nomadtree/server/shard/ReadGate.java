@@ -2,6 +2,7 @@ package io.nomadtree.server.shard;
 
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Timestamps;
+import io.nomadtree.server.proto.Finish;
 import io.nomadtree.server.proto.ShardCounters;
 import io.nomadtree.server.proto.ShardEntry;
 import io.nomadtree.server.rpc.Futures;
@@ -15,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Predicate;
 
 /**
@@ -75,6 +77,7 @@ public final class ReadGate {
   private final Leadership leadership;
   private final LockTable lockTable;
   private final AttemptResolver resolver;
+  private final ProvisionalFolds folds;
   private final ReadLeases leases;
   private long readCount;
   private long requestedCeiling;
@@ -84,6 +87,7 @@ public final class ReadGate {
     this.leadership = leadership;
     lockTable = participant.getLockTable();
     resolver = participant.getResolver();
+    folds = participant.getFolds();
     leases = new ReadLeases(leadership, router);
   }
 
@@ -120,6 +124,22 @@ public final class ReadGate {
             },
             leadership.getEnvironment().getCommitPool())
         .thenComposeAsync(partitions -> admit(timestamp, partitions), leadership.getExecutor());
+  }
+
+  /**
+   * Returns the limits of the folds of a compaction that starts now. They ignore the attempts that
+   * {@link ProvisionalFolds} lets it pass. {@code timestamp} is admitted.
+   */
+  public Admission admitFolds(long timestamp) {
+    return new Admission(new long[0], getBlockers(timestamp, holder -> !folds.tryPass(holder)));
+  }
+
+  /**
+   * {@code truncator} runs after the compactions that have started, and completes once no index
+   * covers a timestamp of the finish's records.
+   */
+  public void setIndexTruncator(Function<Finish, CompletableFuture<?>> truncator) {
+    folds.setTruncator(truncator);
   }
 
   /** As {@link #admit}, but waits for every attempt that could commit at or below the timestamp. */
@@ -228,9 +248,15 @@ public final class ReadGate {
   }
 
   private List<Blocker> getBlockers(long timestamp) {
+    return getBlockers(timestamp, _ -> true);
+  }
+
+  private List<Blocker> getBlockers(long timestamp, Predicate<LockHolder> filter) {
     List<Blocker> blockers = new ArrayList<>();
     for (LockHolder holder : lockTable.getHolders()) {
-      if (holder.lowestTimestamp <= timestamp && !holder.writtenKeys.isEmpty()) {
+      if (holder.lowestTimestamp <= timestamp
+          && !holder.writtenKeys.isEmpty()
+          && filter.test(holder)) {
         blockers.add(new Blocker(holder.lowestTimestamp, holder.writtenKeys));
       }
     }

@@ -311,6 +311,7 @@ public final class ShardState {
             .setCeiling(Math.max(counters.getCeiling(), minimum.getCeiling()))
             .setHorizon(Math.max(counters.getHorizon(), minimum.getHorizon()))
             .setClosed(Math.max(counters.getClosed(), minimum.getClosed()))
+            .setPassedToken(Math.max(counters.getPassedToken(), minimum.getPassedToken()))
             .build();
     batch.put(ShardKeys.getCountersKey(), counters.toByteArray());
   }

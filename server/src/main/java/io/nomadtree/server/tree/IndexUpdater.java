@@ -1,5 +1,6 @@
 package io.nomadtree.server.tree;
 
+import io.nomadtree.server.proto.HeadSummary;
 import io.nomadtree.server.proto.PartitionHead;
 import io.nomadtree.server.proto.PartitionUpdate;
 import io.nomadtree.server.proto.StoredSegment;
@@ -200,6 +201,28 @@ final class IndexUpdater {
     update.setChangesIndex(true).setDropsRows(true);
   }
 
+  /** Drops the summary and the segments that reach {@code timestamp}. Later folds replace them. */
+  void truncateIndex(long timestamp) {
+    int keptCount = findSegmentAfter(timestamp - 1);
+    long through = keptCount == 0 ? 0 : segments.get(keptCount - 1).getThrough();
+    // Pruning and sweeps presume that the index has all records behind them.
+    if (through < head.getPrunedThrough()) {
+      clearIndex();
+      return;
+    }
+    segments
+        .subList(keptCount, segments.size())
+        .forEach(segment -> SegmentWriter.deleteSegment(update, segment));
+    FieldCatalog.deleteCatalog(head, update);
+    head.clearSegments()
+        .addAllSegments(segments.subList(0, keptCount))
+        .setIndexedThrough(through)
+        .setVerifiedThrough(Math.min(head.getVerifiedThrough(), through))
+        .clearSummary()
+        .setHasLongTail(true);
+    update.setChangesIndex(true).setDropsRows(true);
+  }
+
   private List<EncodedWrite> takeCommits(
       RecordCursor cursor, long lastTimestamp, Predicate<EncodedWrite> isFull) {
     return cursor.takeCommits(
@@ -274,6 +297,19 @@ final class IndexUpdater {
       head.clearSummary();
     } else if (head.hasSummary()) {
       tail.serializeTail(head.getSummaryBuilder());
+      extendSummary(head.getSummaryBuilder(), through);
+    }
+  }
+
+  /** A summary lists all records above the final timestamp, which a provisional fold exceeds. */
+  private void extendSummary(HeadSummary.Builder summary, long through) {
+    if (through > summary.getThrough()) {
+      var recent = new RecentRecords(summary.getRecentRecords(), summary.getRecentBound());
+      recent.trim(through, limits.getRecentRecordCount());
+      summary
+          .setThrough(through)
+          .setRecentRecords(recent.serialize())
+          .setRecentBound(recent.getBound());
     }
   }
 

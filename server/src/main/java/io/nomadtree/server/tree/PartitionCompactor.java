@@ -13,8 +13,10 @@ import io.nomadtree.server.storage.RangeCursor;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.LongPredicate;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +48,7 @@ public final class PartitionCompactor {
   private final List<DirtyPartitions.Task> unfinishedTasks = new ArrayList<>();
   private final List<DirtyPartitions.Task> takenTasks = new ArrayList<>();
   private final MemoryAccount memory;
+  private LongUnaryOperator foldLimits;
   private long reservedBytes;
   private long byteCount;
 
@@ -62,10 +65,45 @@ public final class PartitionCompactor {
     this.cache = cache;
     this.isOwned = isOwned;
     this.finalTimestamps = finalTimestamps;
+    foldLimits = finalTimestamps;
     this.horizon = horizon;
     limits = cache.caches.limits;
     baseBatchNumber = cache.batches.getAppliedNumber();
     cache.lateRecords.startCompaction();
+  }
+
+  /**
+   * Lets a fold that is due go beyond the final timestamp, up to the result of {@code foldLimits}
+   * for its partition. A record at or below that must be preceded by {@link #truncateIndexes}.
+   */
+  public PartitionCompactor setFoldLimits(LongUnaryOperator foldLimits) {
+    this.foldLimits = foldLimits;
+    return this;
+  }
+
+  /**
+   * Drops the parts of heads and indexes that cover the timestamps of {@code pending}, whose
+   * records are applied next. Returns the number of those partitions.
+   */
+  public int truncateIndexes(ShardWrites pending) {
+    Map<Long, Long> firstTimestampsByKey = new TreeMap<>();
+    for (EncodedWrite record : TreeStore.listRecords(pending)) {
+      firstTimestampsByKey.merge(record.getPlacementKey(), record.getTimestamp(), Math::min);
+    }
+    firstTimestampsByKey.forEach(
+        (placementKey, timestamp) -> {
+          PartitionHead.Builder head =
+              PartitionLoader.readHead(cache.store, placementKey).toBuilder();
+          if (LoadedHead.getThrough(head) >= timestamp) {
+            PartitionUpdate.Builder update =
+                createUpdate(placementKey, new Partition.Snapshot(head, baseBatchNumber));
+            new IndexUpdater(cache, head, update, baseBatchNumber, this::reserveMemory)
+                .truncateIndex(timestamp);
+            addUpdate(update, head);
+            unfinishedTasks.add(new DirtyPartitions.Task(placementKey, null, false));
+          }
+        });
+    return writes.getPartitionUpdatesCount();
   }
 
   /**
@@ -214,7 +252,7 @@ public final class PartitionCompactor {
     } else if (mayPrune && isPruningDue(head) && !isFoldDue(head, URGENT_TAIL_FACTOR)) {
       updater.prune(Math.min(horizon, finalThrough));
     } else if (isFoldDue(head, 1)) {
-      updater.fold(finalThrough);
+      updater.fold(foldLimits.applyAsLong(placementKey));
     } else if (!LoadedHead.isVerified(head)) {
       updater.verify(finalThrough);
     } else if (mayPrune && isSweepDue(head) && head.hasSummary()) {

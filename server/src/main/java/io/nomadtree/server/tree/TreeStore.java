@@ -163,14 +163,19 @@ public final class TreeStore {
       if (writes.getPartitionUpdatesCount() > 0) {
         batch.onWritten(dirtyPartitions::cacheMoreMarkers);
       }
-      // A decision of an earlier release can still be finished after the migration.
-      List<EncodedWrite> records = new ArrayList<>(writes.getPartitionWritesCount());
-      writes.getIndexedPartitionWritesList().forEach(bytes -> records.add(new EncodedWrite(bytes)));
-      writes.getPartitionWritesList().forEach(bytes -> records.add(new EncodedWrite(bytes)));
+      List<EncodedWrite> records = listRecords(writes);
       records.forEach(record -> addRecord(record, batchNumber, batch));
       batch.onWritten(() -> cache.applyRecords(records, batchNumber));
     }
     batch.onWritten(() -> batches.finishBatch(batchNumber));
+  }
+
+  static List<EncodedWrite> listRecords(ShardWrites writes) {
+    List<EncodedWrite> records = new ArrayList<>(writes.getPartitionWritesCount());
+    // A decision of an earlier release can still be finished after the migration.
+    writes.getIndexedPartitionWritesList().forEach(bytes -> records.add(new EncodedWrite(bytes)));
+    writes.getPartitionWritesList().forEach(bytes -> records.add(new EncodedWrite(bytes)));
+    return records;
   }
 
   /** Adds a key that an entry puts directly, as a restore does, to {@code batch}. */

@@ -2,10 +2,6 @@ package io.nomadtree.simulator.deterministic;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import ch.qos.logback.classic.Level;
-import ch.qos.logback.classic.Logger;
-import ch.qos.logback.classic.spi.ILoggingEvent;
-import ch.qos.logback.core.read.ListAppender;
 import io.nomadtree.server.simulation.Seeds;
 import java.util.List;
 import java.util.function.LongFunction;
@@ -143,21 +139,8 @@ class DeterministicSimulationTest {
     }
   }
 
-  /**
-   * A pool task or the tree reports an invariant violation as a logged error, and then recovers.
-   */
   private void runWithoutLoggedErrors(int seedCount, LongFunction<RunResult> scenario) {
-    ListAppender<ILoggingEvent> errors = new ListAppender<>();
-    errors.start();
-    for (Logger logger : SeedRunner.listInvariantLoggers()) {
-      logger.setLevel(Level.ERROR);
-      logger.addAppender(errors);
-    }
-    try {
-      Seeds.runEach(seedCount, seed -> totals.addRun(scenario.apply(seed)));
-    } finally {
-      SeedRunner.listInvariantLoggers().forEach(logger -> logger.detachAppender(errors));
-    }
-    assertThat(errors.list).isEmpty();
+    LoggedErrors.assertNoneDuring(
+        () -> Seeds.runEach(seedCount, seed -> totals.addRun(scenario.apply(seed))));
   }
 }

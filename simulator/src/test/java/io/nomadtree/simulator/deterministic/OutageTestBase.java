@@ -38,8 +38,13 @@ abstract class OutageTestBase {
   private long keyCount;
 
   final void startCluster(long seed) {
+    startCluster(seed, _ -> {});
+  }
+
+  final void startCluster(long seed, Consumer<SimulatedCluster> configuration) {
     simulation = new Simulation(seed);
     cluster = new SimulatedCluster(simulation, SHARD_COUNT, SHARD_COUNT, RetentionPolicy.DEFAULT);
+    configuration.accept(cluster);
     fleet = new SimulatedFleet(simulation, cluster);
     office = addDevice(Principal.createAdministrator("office"), 1);
     commit(office, tx -> tx.ensure(NodeId.ROOT, "accounts"));
@@ -124,6 +129,7 @@ abstract class OutageTestBase {
 
   final void endOutage() {
     cluster.setRaftFilter((_, _) -> true);
+    simulation.getNetwork().dropMessages((_, _) -> false);
   }
 
   final long countPreparedAttempts() {
