@@ -25,6 +25,9 @@ final class PeerRoute {
   /** The direct link is used again after it has returned an ack in this many consecutive ticks. */
   private static final int RECOVERY_TICK_COUNT = 8;
 
+  /** One-way acks count once no hop has worked in both directions for this many suspected ticks. */
+  private static final int ONE_WAY_TICK_COUNT = 4;
+
   /** Probing ends after this many ticks without a message to the peer. */
   private static final int IDLE_TICK_COUNT = 40;
 
@@ -58,6 +61,9 @@ final class PeerRoute {
 
   /** The ticks without a direct ack since the direct link was first suspected, or 0. */
   private int outageTickCount;
+
+  /** The ticks without an ack on a reverse route since the next hop was suspected, or 0. */
+  private int oneWayTickCount;
 
   private int silentTickCount;
   private int directAckTickCount;
@@ -126,7 +132,26 @@ final class PeerRoute {
     return isRelayed() && hopNodeId == peerNodeId ? failedBytes : unackedBytes.get();
   }
 
+  /** The ack has returned through the same hop. */
   void recordAck(int hopNodeId, int byteCount) {
+    if (byteCount >= getRequiredBytes(hopNodeId)) {
+      oneWayTickCount = 0;
+    }
+    addAck(hopNodeId, byteCount);
+  }
+
+  /** A connection that stalls in one direction is soon closed, so such a hop is the last choice. */
+  void recordOneWayAck(int hopNodeId, int byteCount) {
+    if (acceptsOneWayHops()) {
+      addAck(hopNodeId, byteCount);
+    }
+  }
+
+  private boolean acceptsOneWayHops() {
+    return oneWayTickCount == ONE_WAY_TICK_COUNT;
+  }
+
+  private void addAck(int hopNodeId, int byteCount) {
     if (byteCount >= getRequiredBytes(hopNodeId)) {
       ackedHopNodeIds.add(hopNodeId);
       if (hopNodeId == nextHopNodeId) {
@@ -143,6 +168,9 @@ final class PeerRoute {
     boolean hasDirectAck = ackedHopNodeIds.contains(peerNodeId);
     directAckTickCount = hasDirectAck ? Math.min(directAckTickCount + 1, RECOVERY_TICK_COUNT) : 0;
 
+    if (ackedHopNodeIds.isEmpty() && (isSuspected() || oneWayTickCount > 0)) {
+      oneWayTickCount = Math.min(oneWayTickCount + 1, ONE_WAY_TICK_COUNT);
+    }
     boolean isAcked = ackedHopNodeIds.contains(nextHopNodeId);
     boolean isReplaced = isSuspected() && !isAcked && !ackedHopNodeIds.isEmpty();
     if (isReplaced) {
@@ -162,7 +190,7 @@ final class PeerRoute {
     }
     // The peer has given up the direct link, so replies to it need not time out first.
     int hopNodeId = incomingHopNodeId;
-    if (!isRelayed() && hopNodeId != 0 && hopNodeId != peerNodeId) {
+    if (!isRelayed() && hopNodeId != 0 && hopNodeId != peerNodeId && !acceptsOneWayHops()) {
       silentTickCount = suspicionTickCount;
     }
     return isReplaced;

@@ -3,6 +3,7 @@ package io.nomadtree.server.relay;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import io.netty.channel.Channel;
+import io.nomadtree.server.proto.OneWayAck;
 import io.nomadtree.server.proto.RelayMessage;
 import io.nomadtree.server.proto.RelayedPayload;
 import io.nomadtree.server.runtime.Environment;
@@ -21,7 +22,8 @@ import org.slf4j.LoggerFactory;
  * messages. A node acknowledges each peer that it has heard from, twice a second. Without such an
  * ack, the sender probes the peer through other nodes, and uses one that returns an ack. A peer
  * that is down returns none, so its route stays direct. An ack counts only if it covers the size of
- * the largest message sent, and probes are padded to that size.
+ * the largest message sent, and probes are padded to that size. If no hop works in both directions,
+ * each direction takes its own.
  */
 @SuppressWarnings("EnumOrdinal") // The peer protocol's version covers the order of the channels.
 public final class RelayTransport implements Transport {
@@ -144,14 +146,26 @@ public final class RelayTransport implements Transport {
     for (PeerRoute route : routes) {
       int hopNodeId = tickCount % TICKS_PER_ACK == 0 ? route.pollIncomingHopNodeId() : 0;
       if (hopNodeId != 0) {
+        int byteCount = route.pollMaxReceivedBytes();
         direct.sendWithNext(
             hopNodeId,
             Channel.RELAY,
-            encodeMessage(
-                route.getPeerNodeId(),
-                RelayMessage.newBuilder().setAck(route.pollMaxReceivedBytes())));
+            encodeMessage(route.getPeerNodeId(), RelayMessage.newBuilder().setAck(byteCount)));
+        sendOneWayAck(route, hopNodeId, byteCount);
       }
       sendProbes(route, relays);
+    }
+  }
+
+  /** Repeats an ack on this node's own route, if that differs from the peer's. */
+  private void sendOneWayAck(PeerRoute route, int incomingHopNodeId, int byteCount) {
+    int hopNodeId = route.getNextHopNodeId();
+    if (hopNodeId != incomingHopNodeId) {
+      OneWayAck.Builder ack =
+          OneWayAck.newBuilder()
+              .setHopNodeId(incomingHopNodeId == route.getPeerNodeId() ? nodeId : incomingHopNodeId)
+              .setByteCount(byteCount);
+      sendVia(hopNodeId, route.getPeerNodeId(), RelayMessage.newBuilder().setOneWayAck(ack));
     }
   }
 
@@ -211,11 +225,16 @@ public final class RelayTransport implements Transport {
             receiver.onMessage(sourceNodeId, message.getPayload().getMessage());
           }
         }
-        case PROBE ->
-            sendVia(
-                hopNodeId,
-                sourceNodeId,
-                RelayMessage.newBuilder().setAck(message.getProbe().size()));
+        case PROBE -> {
+          int byteCount = message.getProbe().size();
+          sendVia(hopNodeId, sourceNodeId, RelayMessage.newBuilder().setAck(byteCount));
+          sendOneWayAck(getRoute(sourceNodeId), hopNodeId, byteCount);
+        }
+        case ONE_WAY_ACK -> {
+          OneWayAck ack = message.getOneWayAck();
+          scheduler.execute(
+              () -> getRoute(sourceNodeId).recordOneWayAck(ack.getHopNodeId(), ack.getByteCount()));
+        }
         case ACK ->
             scheduler.execute(() -> getRoute(sourceNodeId).recordAck(hopNodeId, message.getAck()));
         case BODY_NOT_SET -> {}

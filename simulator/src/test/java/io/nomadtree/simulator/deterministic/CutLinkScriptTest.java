@@ -13,7 +13,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Cuts the link between the nodes 1 and 2, which lead the shards 1 and 2. Durations are virtual.
@@ -111,12 +110,30 @@ class CutLinkScriptTest extends ScriptedTestBase {
 
   /** A TCP connection that loses a large packet delivers no later message, as a blocked link. */
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void relaysAroundTwoLinksThatFailInOppositeDirections() {
     simulation.getNetwork().block(1, 3);
     simulation.getNetwork().block(3, 2);
 
     assertThat(readThroughThirdNode()).isCompleted();
+  }
+
+  @Test
+  void keepsOneWayRoutesUntilTheLinksHeal() {
+    long healthyCount = countRelayMessagesInTenSeconds();
+    simulation.getNetwork().block(1, 2);
+    simulation.getNetwork().block(2, 3);
+    simulation.runFor(20_000);
+    List<Long> terms = listTerms();
+
+    for (int i = 0; i < 20; i++) {
+      simulation.runFor(1000);
+      assertThat(measureCommitMillis()).isLessThan(200);
+    }
+    assertThat(listTerms()).isEqualTo(terms);
+
+    simulation.getNetwork().heal();
+    simulation.runFor(10_000);
+    assertThat(countRelayMessagesInTenSeconds()).isLessThan(healthyCount + 20);
   }
 
   @ParameterizedTest
