@@ -1,6 +1,9 @@
-# A coordinator of 0.4.0 starves on a busy key
+# A coordinator of 0.4.0 starved on a busy key
 
 - **Found by:** a model that tested the [fair locks](../fair-locks.md) on real processes of both releases.
-- **How it shows:** on a key whose orders take turns, two upgraded coordinators decided 234 and 239 orders in 30 s, and one of 0.4.0 none. Its orders stay pending until it is upgraded.
-- **Cause,** by reading: its prepares have no priority, so each is the youngest, and they wait only 1 s.
-- **Open:** no fix has been tried. Upgraded coordinators could behave as 0.4.0 does until the upgrade is final. CI builds no earlier release, so it has no test.
+- **How it showed:** on a key whose orders take turns, two upgraded coordinators decided 234 and 239 orders in 30 s, and one of 0.4.0 none.
+- **Cause:** its prepares have no priority, so each joins the end of the queue, and they wait only 1 s. Upgraded coordinators keep their position, and let the queue grow beyond that.
+- **Fix:** a participant lets such a request wait for 20 s if it is ordered, which its timeout shows. It cannot deadlock, and the waiters ahead of it only become fewer.
+  Making upgraded coordinators behave as 0.4.0 until the upgrade is final would have kept that release's starvation.
+- **Cost:** such a holder counts as stalled on a third shard after 23 s in place of 4 s.
+- **Test:** `ParticipantTest.keepsOrderedAttemptOfEarlierReleaseInALongQueue`.

@@ -53,7 +53,6 @@ final class Attempt {
   private static final int SHORT_LOCK_TIMEOUT_MILLIS = 50;
 
   private static final int MIN_ORDERED_LOCK_TIMEOUT_MILLIS = 2000;
-  private static final int MAX_ORDERED_LOCK_TIMEOUT_MILLIS = 20_000;
 
   /** Of the answers to all rounds that ask for optional facts. */
   private static final int MAX_OPTIONAL_FACT_BYTES = 16 << 20;
@@ -301,7 +300,7 @@ final class Attempt {
     return Math.clamp(
         MIN_ORDERED_LOCK_TIMEOUT_MILLIS + ageMillis,
         MIN_ORDERED_LOCK_TIMEOUT_MILLIS,
-        MAX_ORDERED_LOCK_TIMEOUT_MILLIS);
+        Participant.MAX_LOCK_TIMEOUT_MILLIS);
   }
 
   /** Completes once all shards have answered. */

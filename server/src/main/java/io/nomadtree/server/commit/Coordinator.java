@@ -232,6 +232,11 @@ public final class Coordinator {
     return queuesByHomeKey.isEmpty() && finisher.isIdle();
   }
 
+  /** Returns whether a decision waits for a participant that is unavailable. */
+  public boolean hasDelayedDecision() {
+    return finisher.hasDelayedDecision();
+  }
+
   /**
    * Answers a participant with {@link Attempt#pushAbove} while the attempt of {@code key} runs, and
    * otherwise with whether it can never commit.

@@ -29,6 +29,10 @@ final class DecisionFinisher {
   private final Leadership leadership;
   private final ShardRouter router;
   private final Set<AttemptKey> finishing = new HashSet<>();
+
+  /** Those of {@link #finishing} for which a call to a participant has failed. */
+  private final Set<AttemptKey> delayed = new HashSet<>();
+
   private List<AttemptKey> finished = new ArrayList<>();
   private boolean isForgetScheduled;
 
@@ -39,6 +43,10 @@ final class DecisionFinisher {
 
   boolean isIdle() {
     return finishing.isEmpty();
+  }
+
+  boolean hasDelayedDecision() {
+    return !delayed.isEmpty();
   }
 
   boolean isFinishing(AttemptKey attempt) {
@@ -118,7 +126,10 @@ final class DecisionFinisher {
         router.call(remote.getShardId(), createRequest(remote)),
         leadership.getExecutor(),
         _ -> applied.complete(null),
-        _ -> leadership.schedule(() -> send(remote, applied), RETRY_DELAY_MILLIS));
+        _ -> {
+          delayed.add(remote.getFinish().getAttempt());
+          leadership.schedule(() -> send(remote, applied), RETRY_DELAY_MILLIS);
+        });
   }
 
   private static ShardRequest.Builder createRequest(RemoteFinish remote) {
@@ -127,6 +138,7 @@ final class DecisionFinisher {
 
   private void forget(AttemptKey attempt) {
     finishing.remove(attempt);
+    delayed.remove(attempt);
     finished.add(attempt);
     if (!isForgetScheduled) {
       isForgetScheduled = true;

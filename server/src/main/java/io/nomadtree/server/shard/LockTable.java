@@ -204,7 +204,7 @@ final class LockTable {
   }
 
   /** Returns whether the decision of {@code holder} depends on a shard that does not answer. */
-  private boolean isInDoubt(LockHolder holder) {
+  boolean isInDoubt(LockHolder holder) {
     // The next attempt of an upload arrives while the abort of its previous one is being logged.
     if (holder.isFinishing) {
       return false;

@@ -24,6 +24,11 @@ import java.util.concurrent.CompletableFuture;
  * the same log in the same term, or not at all.
  */
 public final class Participant {
+  /** Of an attempt that takes its locks in shard order. */
+  public static final int MAX_LOCK_TIMEOUT_MILLIS = 20_000;
+
+  private static final int RELEASE_0_4_ORDERED_TIMEOUT_MILLIS = 1000;
+
   private final Leadership leadership;
   private final ShardRouter router;
   private final LockTable lockTable;
@@ -68,6 +73,11 @@ public final class Participant {
     return lockTable.getHolders().isEmpty() && leadership.getState().getPreparedAttemptCount() == 0;
   }
 
+  /** Returns whether the end of a prepared attempt depends on a shard that does not answer. */
+  public boolean hasAttemptInDoubt() {
+    return lockTable.getHolders().stream().anyMatch(lockTable::isInDoubt);
+  }
+
   PositionLeases getLeases() {
     return leases;
   }
@@ -106,7 +116,7 @@ public final class Participant {
         request.getPriority() != 0
             ? request.getPriority()
             : leadership.getTime().getCurrentTimestamp(),
-        request.getLockTimeoutMillis(),
+        getLockTimeoutMillis(request),
         outcome -> {
           if (outcome == PrepareResponse.Outcome.PREPARED) {
             continuePrepare(request, result);
@@ -115,6 +125,17 @@ public final class Participant {
           }
         });
     return result;
+  }
+
+  /**
+   * A coordinator of release 0.4.0 sends no priority, so each of its attempts joins the end of the
+   * queue. With its own timeout, it would never reach the head of a long one.
+   */
+  private static int getLockTimeoutMillis(PrepareRequest request) {
+    boolean isOrderedWithoutPriority =
+        request.getPriority() == 0
+            && request.getLockTimeoutMillis() >= RELEASE_0_4_ORDERED_TIMEOUT_MILLIS;
+    return isOrderedWithoutPriority ? MAX_LOCK_TIMEOUT_MILLIS : request.getLockTimeoutMillis();
   }
 
   private void continuePrepare(PrepareRequest request, CompletableFuture<PrepareResponse> result) {

@@ -169,7 +169,13 @@ public final class Splitter {
         return;
       }
     }
-    if (getHoldMillis() < drainTimeoutMillis) {
+    if (participant.hasAttemptInDoubt() || coordinator.hasDelayedDecision()) {
+      LOGGER.warn(
+          "Shard {}: postponing the split, because a commit waits for an unavailable shard",
+          leadership.getShardId());
+      release();
+      retryLater();
+    } else if (getHoldMillis() < drainTimeoutMillis) {
       leadership.schedule(() -> drain(split), POLL_MILLIS);
     } else {
       LOGGER.warn(
@@ -218,7 +224,7 @@ public final class Splitter {
     released.forEach(Runnable::run);
   }
 
-  /** Requests are held for at most a fifth of the time, also while locks stay in doubt. */
+  /** Requests are held for at most a fifth of the time. */
   private void retryLater() {
     leadership.schedule(
         () -> isSplitting = false, Math.max(MIN_RETRY_DELAY_MILLIS, 4 * drainTimeoutMillis));

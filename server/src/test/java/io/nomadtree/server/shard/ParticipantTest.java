@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.server.proto.AttemptKey;
 import io.nomadtree.server.proto.Finish;
+import io.nomadtree.server.proto.PrepareRequest;
+import io.nomadtree.server.proto.PrepareResponse;
 import io.nomadtree.server.proto.PrepareResponse.Outcome;
 import io.nomadtree.server.simulation.MemoryStore;
 import java.util.List;
@@ -36,6 +38,33 @@ final class ParticipantTest {
     assertThat(participant.holdsLocks(SLOW_ATTEMPT)).isTrue();
 
     assertThat(leader.awaitResult(requestLock())).isEqualTo(Outcome.PREPARED);
+  }
+
+  /** It has no priority, and asks for 1 s. */
+  @Test
+  void keepsOrderedAttemptOfEarlierReleaseInALongQueue() {
+    LockKey key = LockKey.ofPartition(new NodeId(1, 0, 0));
+    AttemptKey.Builder attempt =
+        AttemptKey.newBuilder().setShardId(leader.leadership().getShardId());
+    LockTable table = participant.getLockTable();
+    LockHolder holder =
+        table.grant(
+            attempt.setSequence(3).build(), List.of(new LockEntry(key, Lock.EXCLUSIVE)), () -> 3);
+    PackedWriter locks = new PackedWriter(64);
+    PackedLocks.write(locks, key, Lock.EXCLUSIVE);
+    CompletableFuture<PrepareResponse> response =
+        participant.prepare(
+            PrepareRequest.newBuilder()
+                .setAttempt(attempt.setSequence(4))
+                .setRound(1)
+                .setLocks(locks.build())
+                .setLockTimeoutMillis(1000)
+                .build());
+
+    leader.simulation().runFor(2500);
+    table.release(holder);
+
+    assertThat(leader.awaitResult(response).getOutcome()).isEqualTo(Outcome.PREPARED);
   }
 
   private CompletableFuture<Outcome> requestLock() {

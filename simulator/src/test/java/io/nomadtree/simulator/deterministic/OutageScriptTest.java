@@ -7,9 +7,11 @@ import io.nomadtree.client.view.TreeNode;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.protocol.ReadRequest;
 import io.nomadtree.protocol.ReadResponse;
+import io.nomadtree.protocol.SplitShardRequest;
 import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.server.auth.Principal;
 import io.nomadtree.server.inspection.NodePositions;
+import io.nomadtree.server.proto.ClusterChange;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -109,6 +111,34 @@ class OutageScriptTest extends OutageTestBase {
     assertThat(trySync(seller)).isFalse();
     assertThat(seller.getDevice().findVerdict(id)).isNotNull();
     assertThat(startRead("/stock")).isCompletedExceptionally();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void holdsNoUploadForASplitThatCannotDrain(boolean isFailingShardCoordinator) {
+    SimulatedDevice localRep = addRep(2, ACCOUNT_PATH);
+    if (isFailingShardCoordinator) {
+      leaveInDoubt(tx -> tx.add(stock, "total", -1));
+    } else {
+      NodeId remote = createNode(NodeId.ROOT, "remote", FAILING_SHARD_ID);
+      SimulatedDevice clerk = addDevice(Principal.createAdministrator("clerk"), 2);
+      clerk.getDevice().transact(tx -> tx.add(remote, "total", 1));
+      stopFailingShardBeforeFinish(clerk);
+    }
+    cluster.change(
+        ClusterChange.newBuilder()
+            .setSplitShard(
+                SplitShardRequest.newBuilder().setShardId(2).setSplitKey(stock.placementKey())));
+
+    for (int i = 0; i < 40; i++) {
+      localRep.getDevice().transact(tx -> tx.add(account, "total", 1));
+      assertThat(trySync(localRep)).isTrue();
+    }
+    assertThat(cluster.getReplicas()).allMatch(replica -> replica.getShardId() <= SHARD_COUNT);
+
+    endOutage();
+    cluster.awaitSettled();
+    assertThat(cluster.getReplicas()).anyMatch(replica -> replica.getShardId() > SHARD_COUNT);
   }
 
   @Test

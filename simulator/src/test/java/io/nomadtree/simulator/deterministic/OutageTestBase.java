@@ -13,8 +13,13 @@ import io.nomadtree.protocol.Subscription;
 import io.nomadtree.protocol.WatchRequest;
 import io.nomadtree.server.auth.Principal;
 import io.nomadtree.server.live.WatchService;
+import io.nomadtree.server.proto.AttemptKey;
+import io.nomadtree.server.proto.Finish;
+import io.nomadtree.server.proto.RpcMessage;
 import io.nomadtree.server.retention.RetentionPolicy;
+import io.nomadtree.server.runtime.Transport;
 import io.nomadtree.server.simulation.Simulation;
+import io.nomadtree.server.storage.Messages;
 import io.nomadtree.server.sync.NodeCore;
 import io.nomadtree.simulator.checker.CheckResult;
 import java.util.ArrayList;
@@ -114,6 +119,30 @@ abstract class OutageTestBase {
     simulation.runFor(10_000);
     assertThat(countPreparedAttempts()).isPositive();
     return clerk;
+  }
+
+  /** Uploads the outbox, whose commit is logged and reaches no participant during the outage. */
+  final void stopFailingShardBeforeFinish(SimulatedDevice device) {
+    List<AttemptKey> decided = new ArrayList<>();
+    simulation
+        .getNetwork()
+        .dropMessages(
+            (channel, bytes) -> {
+              if (channel != Transport.Channel.COMMIT) {
+                return false;
+              }
+              Finish finish = Messages.parse(RpcMessage.parser(), bytes).getRequest().getFinish();
+              if (decided.isEmpty() && !finish.getWrites().isEmpty()) {
+                decided.add(finish.getAttempt());
+              }
+              return decided.contains(finish.getAttempt());
+            });
+    device.startSync(SyncSession.Mode.UPLOAD_ONLY, 0);
+    simulation.runUntil("the decision", 10_000, () -> !decided.isEmpty());
+    stopFailingShard();
+    simulation.runFor(10_000);
+    device.restart();
+    assertThat(countPreparedAttempts()).isPositive();
   }
 
   /** A coordinator that got no heartbeats through would abort its attempts instead. */

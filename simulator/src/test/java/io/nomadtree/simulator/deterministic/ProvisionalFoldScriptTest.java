@@ -9,15 +9,10 @@ import io.nomadtree.core.NodeId;
 import io.nomadtree.protocol.ReplicaStatus;
 import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.server.auth.Principal;
-import io.nomadtree.server.proto.Finish;
-import io.nomadtree.server.proto.RpcMessage;
-import io.nomadtree.server.runtime.Transport;
 import io.nomadtree.server.simulation.SimulatedNode;
-import io.nomadtree.server.storage.Messages;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -120,27 +115,7 @@ class ProvisionalFoldScriptTest extends OutageTestBase {
               tx.add(products.getFirst(), "sold", 1000);
               tx.insert(stock, "receipt", Map.of());
             });
-    AtomicBoolean isDecided = new AtomicBoolean();
-    simulation
-        .getNetwork()
-        .dropMessages(
-            (channel, bytes) -> {
-              if (channel != Transport.Channel.COMMIT) {
-                return false;
-              }
-              Finish finish = Messages.parse(RpcMessage.parser(), bytes).getRequest().getFinish();
-              boolean isFinish =
-                  finish.getAttempt().getShardId() == FAILING_SHARD_ID
-                      && !finish.getWrites().isEmpty();
-              isDecided.compareAndSet(false, isFinish);
-              return isFinish;
-            });
-    clerk.startSync(SyncSession.Mode.UPLOAD_ONLY, 0);
-    simulation.runUntil("the decision", 10_000, isDecided::get);
-    stopFailingShard();
-    simulation.runFor(10_000);
-    clerk.restart();
-    assertThat(countPreparedAttempts()).isPositive();
+    stopFailingShardBeforeFinish(clerk);
   }
 
   /** Returns whether an upload that reads the warehouse's index gets a verdict after the sales. */
