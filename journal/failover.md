@@ -94,6 +94,22 @@ in the next three seconds waited up to 1.4 s, of which the SDK's wait for the pa
 | A restart of all nodes | 5.7 s until all shards lead, and 5 s more until the first reply. Each node started its scratch nodes in those 5 s, which it now delays. The gain is not measured | [Compiled code in the JDK's cache](jvm-warm-up.md#starting-without-a-warm-up). An empty node's start takes 7.5 CPU seconds on a busy machine, 3 of them on the main thread. The class cache was not measured again |
 | New tablets | Not profiled. The others' waits were long only during the 5 s of arrivals | A run with enough cores for the devices |
 
+## With whole warm-ups and preloaded prices
+
+Commit `c6aceb8a` ran once on an idle machine of 32 cores, with 4 for each node and 20 for the devices. Every node now [holds the prices](source-preloading.md) before it takes over. The cores and the
+warm-ups differ from the table above too, so **no gain of one change is shown**. Both runs passed the checker.
+
+    bench/measure-failover --timeline --saturated-rate TWO_OF_THREE_NODES=666,THREE_NODES=792 pauses full-restart
+
+| Drill | Syncs/s | Result in ms | Goal |
+|---|---|---|---|
+| Paused leader, slowest | 466 | 736, with a p99 of 55 before | 1,000: met |
+| Flapping leader, slowest | 466 | 945 | 1,000: met |
+| Restart of all: first reply; 80% of the rate | 554 | 7,700; 21,300 | 10,000: missed |
+
+After the pause, the slowest sync of each second stayed at 600 ms until the node resumed. That fits the SDK's wait of 0.55 s for a paused node's handshake.
+After the restart of all, the rate at 10 s was 40% of the arrivals, and the slowest sync waited 33 s. That fits the [ramp of the JIT compiler](jvm-warm-up.md#starting-without-a-warm-up), for which no option was found. Neither run was profiled.
+
 ## Earlier measurements
 
 These are of commit 8f532d85. All figures here are single runs on an idle

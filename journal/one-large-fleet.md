@@ -86,7 +86,7 @@ A second attempt, with commit `3b01d227`, heaps of 320 MB and 12 cores of a busy
 
 The cause was no bug of the server. The line `storm:` precedes the counts of the idle cluster, of live updates and of a waiting consumer, and only then does the first device arrive. On an otherwise idle machine of 8 cores
 that took 50 s with 12 nodes and 74 s with 48. The 48 nodes then had a load average of up to 235, and needed 80 s for the 20 s of syncs. The tool now prints what it waits for.
-Starved nodes make their own load worse: each sync there came with 641 calls for the token endings, which ask more shards while none answers, and with 11,108 relayed messages or probes. That is open.
+Starved nodes make their own load worse: each sync there came with 641 calls for the token endings, which ask more shards while none answers, and with 11,108 relayed messages or probes. Its causes were [found later](bugs/starved-nodes-multiply-messages.md).
 [48 separate servers](where-the-time-goes.md) serve 667 syncs/s at 35% of their CPU.
 
 On such a machine, 1,024 shards started on 12 heaps of 512 MB in 25 s, with 165 MB live on the fullest, and passed the check of 1,000 syncs. With the archive, a sync there took 110 packets against 62 with 48 shards,
@@ -131,7 +131,7 @@ All 400,000 devices and 1,333 new ones synced within 600 s on 100 servers with 4
 **The goal of 250 ms is missed, by the first 45 s alone.** The rules compare each order line with its price, and no node had checked an upload yet. So each filled its cache from the price list's leader, in 13,800 calls.
 That server sent about 1.6 GB with both cores busy, and every download's scan of the price list waited behind them. The balancer moved the shard after 20 s, to a node whose caches were cold, and the stall began again.
 
-The earlier fix had let the leader read each page once, but it still sent each 100 times. The pages are now compressed, and a leader reads at most 20 a second. **Neither was run at this size.**
+The earlier fix had let the leader read each page once, but it still sent each 100 times. The pages are now compressed, and a leader reads at most 20 a second. **Neither was run at this size.** Each node now [preloads the prices](source-preloading.md) instead.
 
 | Phase | Time | Note |
 |---|---|---|

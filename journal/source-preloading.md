@@ -39,6 +39,20 @@ Only the last was built. The others were rejected for the reasons given, without
 | Before | 46 | 1,833 | 252,784 |
 | After | 0 | 0 | 0 |
 
+On real processes, the `fleet` run of [bench/scale](../bench/scale/README.md) had 12 nodes with two cores each on one idle machine of 32, TLS, rules, no archive, and a warm-up of 70 s. 6,000 devices with 4 accounts for each
+territory and deferred replies arrived in 20 s, 30 s after the night's work. **Each row is one run**, and the first machine's host was more contended, so the times prove no gain. Both passed the check.
+
+| Commit | Inspection calls: prices, token endings and others | Calls of the busiest node over the mean | p50; p99 in ms of the first second | Of the second | Of seconds 5 to 10 | Of all |
+|---|---|---|---|---|---|---|
+| `22402171`, before | 6,489, with 93% of their time on the price list's shard | 3.29 | 54; 151 | 47; 121 | 27; 56 | 28; 96 |
+| `e35b95f3`, after | 540 | 2.53 | 34; 103 | 31; 76 | 23; 43 | 24; 70 |
+
+Before, about every sync of the whole storm called the price list's leader. **At this size that leader keeps up, so the stall of 100 nodes did not show, and its removal is an inference.** No other stage stands out in the first second.
+The largest part of the slowest 1% is now the connection, with 41 of 89 ms, and the JIT compiler has 36% of the nodes' samples.
+
+2,000 seeds of `RuleScriptTest.copiesAreJudgedAtTheirPinWhilePricesChangeAndNodesFail` passed. They have four products, so only the scripts cover several pages. Each of these changes fails a script: a page that is
+never read again, no reset after the delete of an ancestor, and a reset after the delete of a product.
+
 ## What remains
 
 - An erasure still empties the cache of every node. So does a restart of all nodes, where the warm-up covers the preload unless the devices are already waiting. Until the preload has ended, the leader reads each missed price for each node.

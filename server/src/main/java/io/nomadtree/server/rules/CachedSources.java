@@ -20,11 +20,18 @@ final class CachedSources {
   /** A column is preloaded again once the changes exceed this share of its entries. */
   private static final double MAX_CHANGED_SHARE = 0.01;
 
-  /**
-   * @param history for {@link SourceHistories}
-   * @param bound the last timestamp that it covers, or LATEST if it follows {@link #finalThrough}
-   */
-  private record Entry(byte[] history, long bound) {
+  private static final class Entry {
+    /** For {@link SourceHistories}. */
+    final byte[] history;
+
+    /** The last timestamp that it covers, or LATEST if it follows the partition. */
+    final long bound;
+
+    Entry(byte[] history, long bound) {
+      this.history = history;
+      this.bound = bound;
+    }
+
     Entry limitTo(long timestamp) {
       return bound == NodeHistory.LATEST ? new Entry(history, timestamp) : this;
     }
