@@ -28,6 +28,17 @@ Damage to a page's header that lowers its count of cells changes no key, and sti
 
 One more statement for each listing and each lookup without a result, and two for such a lookup by ID in TypeScript. A damaged entry also fails the reads that end next to it.
 
+Microseconds of CPU for a read of the table alone, with 10,000 orders of ten lines on a busy machine. Each figure is the best of several passes. Java has the range of three alternating runs, and Node.js one run.
+
+| Read | Java before | Java after | Node.js before | Node.js after |
+|---|---|---|---|---|
+| Ten children | 22–27 | 17–36 | 29 | 43 |
+| The children of a leaf | 2.6–4.3 | 7.6–14 | 6.7 | 20 |
+| An absent name | 3.2–4.7 | 8.2–15 | 6.9 | 15 |
+| An absent ID | | | 3.4 | 14 |
+
+Whole queries and browsers were not measured.
+
 ## Test
 
 `SqliteReplicaTest` and `damaged-keys.test.ts` change five bits of each stored ID and name in turn, and require each read to be right or to fail.

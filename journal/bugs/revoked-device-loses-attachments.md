@@ -15,7 +15,7 @@ A revoked subject's sync is kept for review, and its uploads of attachments fail
 The replay lists the conflict `ATTACHMENT_MISSING` for each operation of a revoked author whose attachment the store lacks, also in a dependent.
 The office skips it, or consents to the value. The device keeps the content, and uploads it after a reinstatement. A bulk retry already leaves revoked authors out.
 
-The script required the content to arrive during the revocation, so it was replaced with the test below.
+The script required the content to arrive during the revocation, so `experiments/script-corrections/losses.patch` makes it require the conflict, and the content after a reinstatement.
 
 ## What failed
 

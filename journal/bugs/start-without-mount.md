@@ -24,4 +24,4 @@ One shard call and one read of the header for each upload request, and a second 
 
 ## Test
 
-`MountGuardTest`, and `ArchiveLocationTest.confirmsNoAttachmentInAStoreWithoutTheClustersHeader`.
+With a real mount, a cluster was restarted without it. It wrote nothing below the mount point, and took the photo once the mount was back. In the project: `MountGuardTest`, and `ArchiveLocationTest.confirmsNoAttachmentInAStoreWithoutTheClustersHeader`.

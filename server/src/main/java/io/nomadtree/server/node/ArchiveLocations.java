@@ -97,7 +97,7 @@ final class ArchiveLocations implements AutoCloseable {
       for (Path record : listFormerRecords()) {
         try {
           markFormer(record, identitySource.get().get());
-        } catch (IOException | ExecutionException e) {
+        } catch (IOException | ExecutionException | RuntimeException e) {
           failure =
               "Cannot mark the archive's former location as moved; if it is gone, delete %s: %s"
                   .formatted(record, e.getMessage());
@@ -105,7 +105,7 @@ final class ArchiveLocations implements AutoCloseable {
       }
       // It comes last, because two locations can be one store.
       deleteOwnMarker(identitySource);
-    } catch (IOException | ExecutionException e) {
+    } catch (IOException | ExecutionException | RuntimeException e) {
       // The archive's status reports an outage of the current location.
       LOGGER.debug("Cannot update the markers of the archive's locations", e);
     }

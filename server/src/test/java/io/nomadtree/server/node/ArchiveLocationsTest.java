@@ -2,15 +2,21 @@ package io.nomadtree.server.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.nomadtree.server.archive.ArchiveNames;
 import io.nomadtree.server.archive.MoveMarkers;
+import io.nomadtree.server.objectstore.MountGuard;
+import io.nomadtree.server.objectstore.ObjectStore;
 import io.nomadtree.server.objectstore.ObjectStoreLocation;
+import io.nomadtree.server.objectstore.S3Server;
 import io.nomadtree.server.proto.ArchiveIdentity;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -60,6 +66,23 @@ final class ArchiveLocationsTest {
     assertThat(archive.resolve(MARKER)).doesNotExist();
   }
 
+  @Test
+  @Tag("slow")
+  void marksABucketWhoseCredentialsFileTheMoveHasReplaced() throws Exception {
+    try (S3Server server = new S3Server(Files.createDirectory(directory.resolve("s3")))) {
+      ObjectStoreLocation bucket = server.getLocation("prod");
+      try (ObjectStore store = bucket.openUnencrypted(new MountGuard(/* recordFile= */ null))) {
+        store.putObject(ArchiveNames.getHeaderName(1), ByteString.EMPTY).join();
+        runNodeAt(bucket);
+        Files.delete(Objects.requireNonNull(bucket.s3CredentialsFile()));
+
+        assertThat(runNode(createArchive("later"))).isNull();
+
+        assertThat(store.listDirectory(MoveMarkers.DIRECTORY).join()).containsExactly(MARKER);
+      }
+    }
+  }
+
   private Path createArchive(String name) throws IOException {
     Path archive = directory.resolve(name);
     Files.createDirectories(archive.resolve(ArchiveNames.getEpochDirectory(1)));
@@ -68,8 +91,10 @@ final class ArchiveLocationsTest {
   }
 
   private @Nullable String runNode(@Nullable Path archive) throws Exception {
-    ObjectStoreLocation location =
-        archive == null ? null : ObjectStoreLocation.ofDirectory(archive);
+    return runNodeAt(archive == null ? null : ObjectStoreLocation.ofDirectory(archive));
+  }
+
+  private @Nullable String runNodeAt(@Nullable ObjectStoreLocation location) throws Exception {
     try (ArchiveLocations locations =
         new ArchiveLocations(directory.resolve("data"), NODE_ID, location)) {
       return locations.updateMarkers(() -> CompletableFuture.completedFuture(IDENTITY));
