@@ -3,9 +3,12 @@ package io.nomadtree.server.office;
 import static io.nomadtree.server.office.NodeFacts.createFact;
 
 import io.nomadtree.core.NodeId;
+import io.nomadtree.protocol.Value;
 import io.nomadtree.server.office.SnapshotTree.Slot;
 import io.nomadtree.server.proto.NodeFact;
 import io.nomadtree.server.proto.NodeFact.Kind;
+import io.nomadtree.server.tree.Cell;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -15,16 +18,19 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the later moves that spare a commit with an addition. Such an addition can be a sum over a
- * subtree, and the opposite addition keeps that sum only if the commit's amounts still count there.
+ * Finds the later moves, also by a reference, that spare a commit with an addition. Such an
+ * addition can be a sum over a subtree, and the opposite addition keeps that sum only if the
+ * commit's amounts still count there.
  */
 final class RevertMoves {
-  record Obstacle(NodeId node, String reason) {}
+  record Obstacle(NodeId node, @Nullable String field, String reason) {}
 
+  private final DraftTree tree;
   private final ChangeDetector detector;
 
   /** The live nodes whose fields or children the commit has changed. */
@@ -35,8 +41,14 @@ final class RevertMoves {
 
   private final Map<NodeId, NodeId> presentParents;
 
+  /**
+   * The references between those nodes directly after the commit, as from an order to its account.
+   */
+  private final Map<Cell, NodeId> targetsByCell = new LinkedHashMap<>();
+
   /** The plan must not have changed {@code tree} yet. */
   RevertMoves(NetChange change, DraftTree tree, ChangeDetector detector) {
+    this.tree = tree;
     this.detector = detector;
     change.writesByCell.keySet().forEach(cell -> writtenNodes.add(cell.node()));
     for (NodeId node : change.nodes) {
@@ -54,14 +66,49 @@ final class RevertMoves {
         mapParents(
             change.after, node -> Objects.requireNonNull(change.after.findSlot(node)).parent());
     presentParents = mapParents(tree.getSnapshot(), tree::getParent);
+    for (NodeId node : committedParents.keySet()) {
+      if (presentParents.containsKey(node)) {
+        new TreeMap<>(change.after.getFields(node))
+            .forEach((name, value) -> addReference(new Cell(node, name), value));
+      }
+    }
+  }
+
+  /** A node's own descendants count in its sums by their position, whatever it refers to. */
+  private void addReference(Cell cell, Value value) {
+    NodeId target = findTarget(value);
+    if (target != null
+        && presentParents.containsKey(target)
+        && !tree.isWithin(target, cell.node())) {
+      targetsByCell.put(cell, target);
+    }
+  }
+
+  private static @Nullable NodeId findTarget(@Nullable Value value) {
+    return value != null && value.hasReference() ? NodeId.of(value.getReference().getNode()) : null;
   }
 
   /** Returns the facts that {@link #findObstacle} relies on. */
   List<NodeFact> listFacts() {
-    return presentParents.keySet().stream().map(node -> createFact(Kind.PARENT, node)).toList();
+    List<NodeFact> facts = new ArrayList<>();
+    presentParents.keySet().forEach(node -> facts.add(createFact(Kind.PARENT, node)));
+    targetsByCell
+        .keySet()
+        .forEach(cell -> facts.add(createFact(Kind.FIELD, cell.node(), cell.name())));
+    return facts;
   }
 
   @Nullable Obstacle findObstacle() {
+    for (Map.Entry<Cell, NodeId> reference : targetsByCell.entrySet()) {
+      Cell cell = reference.getKey();
+      if (!reference.getValue().equals(findTarget(tree.findValue(cell.node(), cell.name())))) {
+        return new Obstacle(cell.node(), cell.name(), "the field refers to another node now");
+      }
+    }
+    return findMove();
+  }
+
+  private @Nullable Obstacle findMove() {
     Set<NodeId> candidates = new LinkedHashSet<>(presentParents.keySet());
     candidates.addAll(committedParents.keySet());
     candidates.removeIf(
@@ -69,7 +116,8 @@ final class RevertMoves {
     candidates.forEach(node -> detector.expectFact(createFact(Kind.PARENT, node)));
     for (NodeId node : candidates) {
       if (detector.hasWriterWithAddition(createFact(Kind.PARENT, node))) {
-        return new Obstacle(node, "the node has been moved since, by a commit with an addition");
+        return new Obstacle(
+            node, null, "the node has been moved since, by a commit with an addition");
       }
     }
     // A move of amounts that sum to 0 needs no addition.
@@ -82,7 +130,9 @@ final class RevertMoves {
             .findFirst()
             .orElseThrow();
     return new Obstacle(
-        moved, "the node has been moved since, apart from other nodes that the commit has changed");
+        moved,
+        null,
+        "the node has been moved since, apart from other nodes that the commit has changed");
   }
 
   /** Reads one level of the ancestors at a time. */

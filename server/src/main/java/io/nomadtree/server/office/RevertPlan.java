@@ -130,7 +130,7 @@ final class RevertPlan {
     unchangedFacts.addAll(moves.listFacts());
     RevertMoves.Obstacle obstacle = moves.findObstacle();
     if (obstacle != null) {
-      addStep(obstacle.node(), null, Necessity.REQUIRED, obstacle::reason);
+      addStep(obstacle.node(), obstacle.field(), Necessity.REQUIRED, obstacle::reason);
     }
   }
 

@@ -100,6 +100,23 @@ final class RevertScriptTest {
   }
 
   @Test
+  void sparesAnAmountWhoseOrderRefersToAnotherAccount() {
+    createAccounts();
+    String setAccount = "{'op':'set','node':'/west/a/site','field':'account','value':{'ref':'%s'}}";
+    commit(setAccount.formatted("/ledger/a"));
+    JsonNode id = commit(formatAdd("/west/a/site/4711", 50), formatAdd("/ledger/a", 50));
+    JsonNode transfer =
+        commit(
+            setAccount.formatted("/ledger/b"),
+            formatAdd("/ledger/a", -50),
+            formatAdd("/ledger/b", 50));
+
+    assertThat(revert(id).at("/spared/0/field").textValue()).isEqualTo("account");
+    assertThat(revert(transfer).get("outcome").textValue()).isEqualTo("reverted");
+    assertThat(revert(id).get("outcome").textValue()).isEqualTo("reverted");
+  }
+
+  @Test
   void sparesACancellationWhoseEmptyContainerHasMovedToAnotherAccount() {
     createAccounts();
     JsonNode id = commit("{'op':'delete','node':'/west/a/site/4711'}", formatAdd("/west/a", -50));
