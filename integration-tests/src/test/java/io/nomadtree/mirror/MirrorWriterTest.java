@@ -98,10 +98,11 @@ class MirrorWriterTest {
         exchange -> {
           String parent = exchange.getRequestURI().getQuery().contains("at=1") ? "ann" : "zenith";
           String reply =
-              "{'timestamp':'2','nodes':[{'id':'order','parent':'%s','name':'4711','fields':{}}]}";
+              "{'timestamp':'2','nodes':[{'id':'order','parent':'%s','name':'4711','fields':{}}]}"
+                  .formatted(parent);
           exchange.getResponseHeaders().add("Content-Type", "application/json");
           exchange.sendResponseHeaders(200, 0);
-          exchange.getResponseBody().write(encodeJson(reply.formatted(parent)));
+          exchange.getResponseBody().write(encodeJson(reply));
           exchange.close();
         });
     node.start();

@@ -117,8 +117,9 @@ record Schema(Database database) {
         """
         EXISTS (SELECT FROM pg_class JOIN pg_attribute ON attrelid = oid
           WHERE oid = '%s'::regclass AND relreplident = 'f' AND attname = 'cluster_id')
-        """;
-    if (database.evaluateCondition(isCurrent.formatted(getStateTable()))) {
+        """
+            .formatted(getStateTable());
+    if (database.evaluateCondition(isCurrent)) {
       return false;
     }
     database.alterTables(

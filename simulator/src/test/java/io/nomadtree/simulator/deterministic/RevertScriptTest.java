@@ -147,16 +147,15 @@ final class RevertScriptTest {
     commit(set.formatted(1), "{'op':'insert','parent':'/west/a','name':'order'}");
     commit(set.formatted(2), formatMove("/west/a/order", "/west/b"));
     commit(set.formatted(3));
-    String request =
-        "{'author':'operator','from':'%s','limit':1,'dryRun':%b,'to':%s,'dryRunState':%s}";
     List<List<JsonNode>> plans = List.of(new ArrayList<>(), new ArrayList<>());
 
     for (boolean isDryRun : List.of(true, false)) {
       JsonNode page = Json.createObject();
       for (int count = 0; count < 3; count++) {
         String body =
-            request.formatted(
-                "0".repeat(15) + "1", isDryRun, page.get("nextTo"), page.get("dryRunState"));
+            "{'author':'operator','from':'%s','limit':1,'dryRun':%b,'to':%s,'dryRunState':%s}"
+                .formatted(
+                    "0".repeat(15) + "1", isDryRun, page.get("nextTo"), page.get("dryRunState"));
         page = simulation.await(send("POST /v1/revert", body), TIMEOUT_MILLIS);
         assertThat(page.at("/results/0/outcome").textValue()).isEqualTo("reverted");
         assertThat(page.at("/results/0/sparedCount").intValue()).isZero();
