@@ -225,7 +225,7 @@ public final class ErasureService {
               .thenComposeAsync(_ -> shard.coordinator.awaitQueuedUploads(), leadership)
               .thenApply(_ -> response);
       case INSPECT ->
-          new NodeInspector(leadership, shard.gate)
+          new NodeInspector(leadership, shard.gate, this::listRedactions)
               .inspectNodes(request.getInspect())
               .thenApply(response::addAllNodes);
       case SWEEP -> {

@@ -11,6 +11,7 @@ import io.nomadtree.server.proto.InspectedNode;
 import io.nomadtree.server.proto.NodeInspection;
 import io.nomadtree.server.proto.ReferenceWrite;
 import io.nomadtree.server.redaction.Redaction;
+import io.nomadtree.server.redaction.RedactionLookup;
 import io.nomadtree.server.shard.Leadership;
 import io.nomadtree.server.shard.ReadGate;
 import io.nomadtree.server.tree.Cell;
@@ -28,7 +29,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /** Reads what an erasure needs to know of one shard's nodes, whether or not they have ended. */
-record NodeInspector(Leadership leadership, ReadGate gate) {
+record NodeInspector(Leadership leadership, ReadGate gate, RedactionLookup erasures) {
   private static final int MAX_PART_BYTES = 4 << 20;
 
   /** Call it on the shard's scheduler. */
@@ -105,6 +106,8 @@ record NodeInspector(Leadership leadership, ReadGate gate) {
       Cell cell = new Cell(node, field);
       if (!reader.readFieldVersions(cell, timestamp, 1).isEmpty()
           || !Values.isAbsent(reader.getInitialValue(cell))
+          || erasures.listRedactions(node.placementKey()).stream()
+              .anyMatch(each -> each.erasesField(node, field))
           || (ending != null && ending.writer().timestamp() <= getHorizon())) {
         result.addFormerFields(field);
       }

@@ -16,9 +16,11 @@ import io.nomadtree.server.proto.StoredErasure;
 import io.nomadtree.server.redaction.Redaction;
 import io.nomadtree.server.retention.RetentionPolicy;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -150,7 +152,14 @@ class ErasureLinkScriptTest extends ErasureTestBase {
 
   @Test
   void listsADuplicateThatTheSearchFromTheSurvivorHasMissed() {
-    commit(office, tx -> tx.merge(customer, bolt));
+    // The duplicate follows the nodes of the scan's first step.
+    List<NodeId> nodes = new ArrayList<>();
+    commit(
+        office,
+        tx ->
+            IntStream.rangeClosed(0, 10_100)
+                .forEach(_ -> nodes.add(tx.insert(customer, "", Map.of()))));
+    commit(office, tx -> tx.merge(nodes.getLast(), bolt));
     // The releases before 0.3.0 left no mark on the survivor.
     ErasureDocument document =
         operator.removeValues(bolt, "phone").toBuilder()
@@ -161,7 +170,16 @@ class ErasureLinkScriptTest extends ErasureTestBase {
 
     assertThat(report.at("/notCovered/duplicates"))
         .extracting(JsonNode::asText)
-        .containsExactly(customer.toString());
+        .containsExactly(nodes.getLast().toString());
+  }
+
+  @Test
+  void listsNoDescendantThatAMergeHasDiscarded() {
+    commit(office, tx -> tx.merge(customer, bolt));
+
+    JsonNode report = operator.readJsonReport(complete(operator.erase(bolt, "phone")));
+
+    assertThat(report.at("/notCovered/duplicates")).isEmpty();
   }
 
   @Test
@@ -188,6 +206,20 @@ class ErasureLinkScriptTest extends ErasureTestBase {
     JsonNode report = operator.readJsonReport(complete(operator.erase(customer)));
 
     assertThat(report.at("/notCovered/bucketVersions").booleanValue()).isEqualTo(hasVersioning);
+  }
+
+  @Test
+  void acceptsAFieldThatAnEarlierErasureHasRemovedWithoutACommit() {
+    commit(office, tx -> tx.delete(customer));
+    operator.awaitRewrite(operator.erase(customer, "phone"));
+
+    JsonNode report =
+        callOffice(
+            "POST /v1/erasures/create",
+            "{'node':'%s','fields':['phone','tier'],'reason':'ticket','idempotencyKey':'1'}"
+                .formatted(customer));
+
+    assertThat(report.get("fields")).hasSize(2);
   }
 
   private void pruneHistory() {
