@@ -99,6 +99,15 @@ The other order has the same fault. So a first pass copies each removal to the n
 - The JSON API stopped calling `NodeCore.read`, and lost the marks. `ErasureApiTest` caught it.
 - From reading only: LevelDB does not rewrite its last level in a manual compaction, so the TypeScript store forces an overlap and compacts twice.
 
+## A test with markers
+
+The checker takes an erasure's members from the server, so it cannot notice a missed link. In `ErasureScenario` each value, name and business key is a unique text, and `MarkerLedger` knows its owner from the requests alone.
+
+- After the revert of a merge, late work can reach either account. Their markers must be gone only once both are erased, and a comparison of the live tree protects the other one meanwhile.
+- It found [one bug](bugs/second-erasure-denies-field.md). The other links had been fixed before it ran.
+- Without the link of a dismissal, 3 of 12 seeds failed. Without that of a redirect, none did, so half of the erasures now choose an account that has received work. Then 4 of 24 failed.
+- A seed takes about 1.3 s of CPU.
+
 ## Names in a subscription
 
 A model's test on a cluster subscribed one device to `/west/NAME`, erased that account, and synced after the rewrite. The device kept the account with its values, and the report counted it as done.
@@ -131,6 +140,7 @@ One run each, on a machine whose load was about 300, so the times are upper boun
 |---|---|
 | An ordinary sync, in a cluster without erasures: a CPU profile of `bench/measure-sync --devices 3000` | At most 9 of 13,076 samples, mostly the parsing of `ErasureState`. No comparison of two builds was run |
 | A subtree of 101 nodes in a tree of 505,002, on 3 nodes and 3 shards, without devices | History and files within 5 s of the command. `expire-archive` took 4 s more |
+| A field in an account with 750,000 orders, on 3 default nodes, at a load of 140 | History and files in 52 s, without an election. Another rep's slowest sync took 0.2 s |
 
 Not measured: a sync whose base is below an erasure, a device's rewrite, and a cluster of production size.
 
@@ -142,4 +152,4 @@ Not measured: a sync whose base is below an erasure, a device's rewrite, and a c
 - A standby cluster keeps the values until it is promoted or replaced. The report only says so.
 - `diff` shows no mark for an erased value.
 - Rule 6 lists a duplicate from before 0.3.0, a bucket's versions and the stores that a restore has lost, and removes none of them. It does not follow a redirect to the failed attempts of another store.
-- No seeded test yet gives each value an owner, and searches all files independently of the member search.
+- `ErasureScenario` has no attachments, no pruning, no faults within a request, and restores that lose only the reps' work and erasures.

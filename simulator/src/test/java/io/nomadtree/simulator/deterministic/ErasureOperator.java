@@ -13,8 +13,11 @@ import io.nomadtree.server.proto.ErasureReport;
 import io.nomadtree.server.proto.ErasureRequest;
 import io.nomadtree.server.proto.ErasureResponse;
 import io.nomadtree.server.proto.StoredErasure;
+import io.nomadtree.server.simulation.MemoryObjectStore;
+import io.nomadtree.server.simulation.SecretScanner;
 import io.nomadtree.server.simulation.Simulation;
 import io.nomadtree.server.sync.NodeCore;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -107,6 +110,26 @@ record ErasureOperator(Simulation simulation, SimulatedCluster cluster) {
                 node.getDisk().listStoresWithText(text).stream()
                     .map(store -> "node " + node.getNodeId() + ": " + store))
         .toList();
+  }
+
+  /** Returns the stores, archive objects and devices that have {@code text}. */
+  List<String> listCopies(MemoryObjectStore archive, SimulatedFleet fleet, String text) {
+    List<String> copies = new ArrayList<>(listCopies(text));
+    archive
+        .getObjects()
+        .forEach(
+            (name, content) -> {
+              if (SecretScanner.containsText(content.toByteArray(), text)) {
+                copies.add("archive: " + name);
+              }
+            });
+    for (SimulatedDevice device : fleet.getDevices()) {
+      String entries = device.copyStore().readEntries(0, Integer.MAX_VALUE).toString();
+      if (entries.contains(text) || device.getMonitor().listReplica().toString().contains(text)) {
+        copies.add("device: " + device.getPrincipal().subject());
+      }
+    }
+    return copies;
   }
 
   private ErasureResponse callRoot(ErasureRequest.Builder request) {

@@ -11,6 +11,7 @@ import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.server.auth.Principal;
 import io.nomadtree.server.proto.StoredErasure;
 import io.nomadtree.server.retention.RetentionPolicy;
+import io.nomadtree.server.simulation.Seeds;
 import io.nomadtree.server.simulation.Simulation;
 import io.nomadtree.simulator.checker.CheckResult;
 import java.util.ArrayList;
@@ -18,6 +19,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.atomic.LongAdder;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -30,6 +33,13 @@ class ErasureSimulationTest {
 
     assertThat(result.isPassed()).as(result.formatSummary()).isTrue();
     assertThat(result.unconfirmedCount()).isZero();
+  }
+
+  @Test
+  void erasesAllMarkersOfTheOwnerAndNoOthers() {
+    LongAdder erasedCount = new LongAdder();
+    Seeds.runEach(12, seed -> erasedCount.add(ErasureScenario.run(seed)));
+    assertThat(erasedCount.sum()).isPositive();
   }
 
   private static final class Run {

@@ -14,8 +14,6 @@ import io.nomadtree.protocol.VerdictStatus;
 import io.nomadtree.server.auth.Principal;
 import io.nomadtree.server.proto.StoredErasure;
 import io.nomadtree.server.simulation.MemoryObjectStore;
-import io.nomadtree.server.simulation.SecretScanner;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -106,24 +104,8 @@ abstract class ErasureTestBase extends ArchiveRestoreTestBase {
         });
   }
 
-  /** Returns the stores, archive objects and devices that have {@code text}. */
   final List<String> listCopies(MemoryObjectStore archive, String text) {
-    List<String> copies = new ArrayList<>(operator.listCopies(text));
-    archive
-        .getObjects()
-        .forEach(
-            (name, content) -> {
-              if (SecretScanner.containsText(content.toByteArray(), text)) {
-                copies.add("archive: " + name);
-              }
-            });
-    for (SimulatedDevice device : fleet.getDevices()) {
-      String entries = device.copyStore().readEntries(0, Integer.MAX_VALUE).toString();
-      if (entries.contains(text) || device.getMonitor().listReplica().toString().contains(text)) {
-        copies.add("device: " + device.getPrincipal().subject());
-      }
-    }
-    return copies;
+    return operator.listCopies(archive, fleet, text);
   }
 
   /** Sends an administrator's request, in which single quotes stand for double ones. */

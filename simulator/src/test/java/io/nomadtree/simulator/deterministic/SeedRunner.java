@@ -37,6 +37,12 @@ public final class SeedRunner {
           Map.entry("reorder", ReorderScenario::run),
           Map.entry("rules", ReorderScenario::runWithRules),
           Map.entry("orders", OrderScenario::run),
+          Map.entry(
+              "erasure",
+              seed -> {
+                ErasureScenario.run(seed);
+                return null;
+              }),
           Map.entry("small", SmallHistory::run));
 
   private record ActiveSeed(long seed, Instant deadline) {}
@@ -53,7 +59,7 @@ public final class SeedRunner {
   public static void main(String[] arguments) throws InterruptedException {
     if (arguments.length != 3 || !SCENARIOS.containsKey(arguments[0])) {
       System.err.println(
-          "usage: run-seeds full|storm|lease|fold|conflict|archive|restore|resend|reorder|rules|orders|small FIRST_SEED SEED_COUNT");
+          "usage: run-seeds full|storm|lease|fold|conflict|archive|restore|resend|reorder|rules|orders|erasure|small FIRST_SEED SEED_COUNT");
       System.exit(2);
     }
     long firstSeed = Long.parseLong(arguments[1]);
