@@ -74,6 +74,10 @@ final class HeldLeases {
     }
   }
 
+  synchronized boolean isRenewing() {
+    return isRenewing;
+  }
+
   /** Returns whether the next scan of the shard will probably need no call. */
   synchronized boolean expectsLocalScan() {
     return isRenewing && wasLastScanLocal;

@@ -5,13 +5,12 @@ import io.nomadtree.server.proto.ScanResponse;
 import io.nomadtree.server.rpc.ShardMap;
 import io.nomadtree.server.rpc.ShardQuorum;
 import io.nomadtree.server.rpc.ShardRouter;
-import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -26,22 +25,17 @@ public final class LeasedScans {
   /** More tasks on one shard are rarely the same for many devices. */
   private static final int MAX_TASK_COUNT = 8;
 
-  /** After that the sync asks the partition's leader, and later ones probe another shard. */
-  private static final long PROBE_TIMEOUT_MILLIS = 50;
-
   private final ShardRouter router;
   private final ClusterClock clock;
   private final ScanResultCache results;
   private final Map<Integer, HeldLeases> leasesByShard = new ConcurrentHashMap<>();
-
-  /** Where in the map the search for a shard to probe begins. It differs between the nodes. */
-  private final AtomicInteger probeIndex;
+  private final QuorumProbes probes;
 
   public LeasedScans(ShardRouter router, ClusterClock clock, long maxBytes) {
     this.router = router;
     this.clock = clock;
     results = new ScanResultCache(maxBytes);
-    probeIndex = new AtomicInteger(router.getNodeId());
+    probes = new QuorumProbes(router.getNodeId(), clock, router.getScheduler());
   }
 
   public void clear() {
@@ -54,9 +48,43 @@ public final class LeasedScans {
     return leases != null && leases.expectsLocalScan();
   }
 
+  /**
+   * Starts the probe of a sync that will use a lease, if its commit cannot have a read quorum
+   * within the scope of {@code tasks}. Returns null otherwise.
+   */
+  QuorumProbes.@Nullable Probe startEarlyProbe(List<ScanTask> tasks, long homeKey) {
+    if (leasesByShard.isEmpty()) {
+      return null;
+    }
+    ShardMap shardMap = router.getShardMap();
+    int homeShardId = shardMap.getShardId(homeKey);
+    Set<Integer> writableShardIds = new HashSet<>(Set.of(homeShardId));
+    boolean usesLease = false;
+    for (ScanTask task : tasks) {
+      int shardId = shardMap.getShardId(task.node().placementKey());
+      HeldLeases leases = leasesByShard.get(shardId);
+      if (leases != null && leases.isRenewing()) {
+        usesLease = true;
+      } else {
+        writableShardIds.add(shardId);
+      }
+    }
+    return usesLease && !shardMap.getQuorum().isReadQuorum(writableShardIds)
+        ? startProbe(shardMap, Set.of(homeShardId))
+        : null;
+  }
+
+  private QuorumProbes.@Nullable Probe startProbe(ShardMap shardMap, Set<Integer> shardIds) {
+    return probes.startProbe(shardMap.getQuorum(), shardIds, id -> !leasesByShard.containsKey(id));
+  }
+
   /** {@code committedShardIds} have prepared this sync's upload, as in {@link Download.Start}. */
-  Round startRound(ShardMap shardMap, int scanCount, Set<Integer> committedShardIds) {
-    return new Round(shardMap, scanCount, committedShardIds);
+  Round startRound(
+      ShardMap shardMap,
+      int scanCount,
+      Set<Integer> committedShardIds,
+      QuorumProbes.@Nullable Probe earlyProbe) {
+    return new Round(shardMap, scanCount, committedShardIds, earlyProbe);
   }
 
   /** The scans of one {@link ScanRound}. For one thread at a time. */
@@ -67,9 +95,14 @@ public final class LeasedScans {
     /** One scan goes to a leader, which checks the subject's access and logs the watermark. */
     private int remainingLocalCount;
 
-    private @Nullable CompletableFuture<Boolean> probe;
+    private QuorumProbes.@Nullable Probe probe;
 
-    private Round(ShardMap shardMap, int scanCount, Set<Integer> committedShardIds) {
+    private Round(
+        ShardMap shardMap,
+        int scanCount,
+        Set<Integer> committedShardIds,
+        QuorumProbes.@Nullable Probe earlyProbe) {
+      probe = earlyProbe;
       this.shardMap = shardMap;
       this.committedShardIds = committedShardIds;
       remainingLocalCount = scanCount - 1;
@@ -120,50 +153,16 @@ public final class LeasedScans {
       if (quorum.isReadQuorum(committedShardIds)) {
         return CompletableFuture.completedFuture(true);
       }
-      // A probe of a distant shard would only time out.
-      if (clock.isDistant(shardId)) {
-        return CompletableFuture.completedFuture(false);
+      if (probe == null || !probe.completesQuorum(quorum, committedShardIds)) {
+        // Between distant nodes, a probe that begins now would only time out.
+        probe = clock.isDistant(shardId) ? null : startProbe(shardMap, committedShardIds);
       }
-      if (probe == null) {
-        probe = probeFurtherShard(quorum);
-      }
-      // The known past includes the logical clock in the probe's answer.
-      return probe.thenApply(hasAnswered -> hasAnswered && clock.getKnownPast() < range.through());
+      return probe == null
+          ? CompletableFuture.completedFuture(false)
+          : probe
+              .awaitAnswer()
+              .thenApply(hasAnswered -> hasAnswered && clock.getKnownPast() < range.through());
     }
-
-    /** Completes with whether a shard that completes the read quorum has answered in time. */
-    private CompletableFuture<Boolean> probeFurtherShard(ShardQuorum quorum) {
-      List<Integer> candidates = quorum.getShardIds();
-      int firstIndex = probeIndex.get();
-      for (int offset = 0; offset < candidates.size(); offset++) {
-        int shardId = candidates.get(Math.floorMod(firstIndex + offset, candidates.size()));
-        List<Integer> shardIds = new ArrayList<>(committedShardIds);
-        shardIds.add(shardId);
-        if (!leasesByShard.containsKey(shardId) && quorum.isReadQuorum(shardIds)) {
-          int nextIndex = firstIndex + offset + 1;
-          return probeShard(shardId)
-              .whenComplete(
-                  (hasAnswered, _) ->
-                      probeIndex.compareAndSet(firstIndex, hasAnswered ? firstIndex : nextIndex));
-        }
-      }
-      return CompletableFuture.completedFuture(false);
-    }
-  }
-
-  private CompletableFuture<Boolean> probeShard(int shardId) {
-    CompletableFuture<Boolean> hasAnswered = new CompletableFuture<>();
-    var timer =
-        router.getScheduler().schedule(() -> hasAnswered.complete(false), PROBE_TIMEOUT_MILLIS);
-    var _ =
-        clock
-            .probe(shardId)
-            .whenComplete(
-                (_, error) -> {
-                  timer.cancel();
-                  hasAnswered.complete(error == null);
-                });
-    return hasAnswered;
   }
 
   private CompletableFuture<ScanResponse> callLeader(

@@ -83,7 +83,10 @@ final class ScanRound {
       Set<Integer> committedShardIds,
       EarlyConfirmations confirmations) {
     LeasedScans.Round leased =
-        services.leasedScans().startRound(shardMap, tasksByShard.size(), committedShardIds);
+        services
+            .leasedScans()
+            .startRound(
+                shardMap, tasksByShard.size(), committedShardIds, confirmations.findProbe());
     tasksByShard.forEach(
         (shardId, tasks) -> {
           ScanRequest request =

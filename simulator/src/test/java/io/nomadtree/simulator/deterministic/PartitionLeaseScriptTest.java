@@ -236,6 +236,20 @@ class PartitionLeaseScriptTest {
   }
 
   @Test
+  void usesLeasesBetweenDistantNodesAfterCommitOnOneShard() {
+    populate();
+    Rep regional = addRep(HOME_SHARD_ID);
+    simulation.getNetwork().setMinLatencyMillis(20);
+    // The leaders measure their log rounds.
+    for (int i = 0; i < 20; i++) {
+      reprice();
+      shared.commit(shared.office, tx -> tx.add(shared.stock, "count", 1));
+      repeatOrders(regional, 1);
+    }
+    leasePartitions(regional);
+  }
+
+  @Test
   void repricesWhileNodesOfOneShardAreDown() {
     populate();
     leasePartitions(rep);
