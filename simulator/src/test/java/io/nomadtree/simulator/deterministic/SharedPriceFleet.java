@@ -169,7 +169,8 @@ final class SharedPriceFleet {
               }
               ClockMessage message = Messages.parse(ClockMessage.parser(), bytes);
               return message.hasRequest()
-                  && message.getRequest().getMonotonicMillis() != process.getMonotonicMillis();
+                  && (process == null
+                      || message.getRequest().getMonotonicMillis() != process.getMonotonicMillis());
             });
     simulation.getNodes().forEach(node -> node.setClockOffset(offsetMillis));
   }
