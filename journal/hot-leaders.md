@@ -5,6 +5,8 @@
 Each usual sync sends one scan to the root's leader and one to the price list's. With `regional` placement on 24 servers those are 2 of 5.3 calls, so the busiest node served 6.19 times the
 mean number of calls. The goal was 1.5 times, and no such call. **It is missed: both calls remain.** [Earlier options](territory-downloads.md#the-calls-to-the-root-and-the-price-list) had failed on clocks or on dead shards.
 
+[Leases on those partitions](partition-leases.md) have since removed both calls, with a form of the marks that this entry rejects.
+
 ## What the calls cost
 
 In [that run](earlier-figures.md#scaling-out), the busiest node used 1.37 times the mean CPU at 2,424 syncs/s and 14.2 ms for each. If all of that excess is due to these calls, a
