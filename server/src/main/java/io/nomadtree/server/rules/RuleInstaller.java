@@ -17,15 +17,12 @@ import io.nomadtree.server.tree.TreeReader;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Gives all shards the rules that the tree has, in case the node that committed them has failed.
  * The root's leader runs it. Confined to the shard's scheduler.
  */
 public final class RuleInstaller {
-  private static final Logger LOGGER = LoggerFactory.getLogger(RuleInstaller.class);
   private static final long INTERVAL_MILLIS = 1000;
   private static final long RETRY_DELAY_MILLIS = 5000;
 
@@ -60,18 +57,18 @@ public final class RuleInstaller {
       return;
     }
     Futures.onComplete(
-        CompletableFuture.supplyAsync(this::listWriters, leadership)
-            .thenComposeAsync(writers -> installChanges(writers, secret), leadership),
+        leadership
+            .getTasks()
+            .monitorRun(
+                "installing the rules",
+                CompletableFuture.supplyAsync(this::listWriters, leadership)
+                    .thenComposeAsync(writers -> installChanges(writers, secret), leadership)),
         leadership,
         writers -> {
           installedWriters = writers;
           start();
         },
-        error -> {
-          LOGGER.warn(
-              "Postponing the check that all shards have the rules: {}", error.getMessage());
-          leadership.schedule(this::checkTree, RETRY_DELAY_MILLIS);
-        });
+        _ -> leadership.schedule(this::checkTree, RETRY_DELAY_MILLIS));
   }
 
   /** Returns the last commits that have written the document, newest first. */
