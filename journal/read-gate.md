@@ -18,11 +18,12 @@ The replica is the tree at one timestamp `W`, on all shards. `W` is at least the
 | Its timestamps are above `W` | No | The same |
 | They are at or below `W` | **Yes, if it commits**, although promise 4 alone would not ask for it: the replica is exact | Its evaluation, its decision's log round and its finish. It drew them before the device's own commit, which takes the same steps |
 
-**The wait for a silent coordinator cannot be removed.** Take two runs in which A's home shard falls silent after the prepare. In the first, it has logged A below `W`, and another participant has applied
+**While the home shard alone decides, the wait for a silent coordinator cannot be removed.** Take two runs in which A's home shard falls silent after the prepare. In the first, it has logged A below `W`, and another participant has applied
 A and served it to a device. In the second, it has logged nothing. The warehouse gets the same messages in both, and its exact snapshot at `W` differs. A lower `W` is no way out, because the device's own commit was
 prepared behind A, and must exceed what the warehouse has served. Asking the other participants helps only in the first run.
 
-A partition never waits only if its own shard decides each attempt that writes it. An order that writes a warehouse and a key account cannot be decided by both.
+A partition never waits if its own shard decides each attempt that writes it. An order that writes a warehouse and a key account cannot be decided by both.
+[Other places for the decision](#a-decision-that-outlives-the-home-shard) do remove the wait.
 
 ## Options
 
@@ -74,6 +75,54 @@ Without a fault, the commit messages are unchanged, and the Raft messages of a s
 - **A push at once.** It added 2.7 messages to a sync's 10.6, with no gain. Most were probably for the sync's own attempt, whose scan can overtake its finish.
 - **The push would cure the failed copyset.** It removed the attempts that wait for the dead shards, but the leader that had lost its followers then blocked most of the warehouses within its last half second.
 - **One push for each attempt.** A coordinator that then lost its term was noticed only by the poll, 250 to 500 ms later. The push is now repeated every 25 ms while reads wait.
+
+## Waiting by key
+
+The gate waited by partition, so one insert in doubt stopped each path through its directory, and one order in doubt the paths of a whole shard's live updates.
+A read of a header or a name now waits for the locks that a write of it needs. `OutageStormTest` has seven reps who sync every 100 ms while one shard of five stalls for 12 s,
+with an insert and an order in doubt. Three are bystanders. The figures are virtual time, sampled every 100 ms.
+
+| Build | Seeds | Longest wait of a bystander | Notifications of its stream in the last 2 s |
+|---|---|---|---|
+| Before | 5 | The whole outage | 0 |
+| After | 10 | Under 200 ms | 4 |
+
+Beside a stalled disk, the longest wait of any rep was 3.5 to 4.2 s in 10 seeds. That is about the time until a slow disk's leaders move.
+
+The test first passed on the old build as far as the syncs went. Its reps had subscribed to the warehouse alone, because a second `subscribe` replaces the first. Only the comparison above showed that.
+
+| Option | Outcome |
+|---|---|
+| Hash the locks into read keys | Chosen. The gate and its admissions stay as they were, and a collision only adds a wait |
+| The same for the header of an ensured node that is read by its ID | No lock names a node that is ensured below a new parent. So such a read waits for the partition if it finds no header |
+| Narrow the wait of a scope with fields to its subtree | Not built. An unnamed insert locks nothing that names its parent, and the reps of a warehouse carry the very fields that are in doubt |
+
+## Folds beside a commit in doubt
+
+A fold stopped below the attempt, so the warehouse's tail grew until [its orders stopped](bugs/lock-in-doubt-stops-commuting-orders.md).
+
+| Option | Outcome |
+|---|---|
+| Answer the orders from the rows alone | Not built. Any cold read needs the tail, and a new leader has no rows |
+| Index the late record as a part of the tail | Not built. Versions hold absolute values, so it would recompute all later ones in the heap, across segments |
+| Each replica drops the index when a late record arrives | Not built. It derives the whole history again, and races with a fold that was computed before the record |
+| **The leader truncates the index, and then logs the finish** | Chosen. It is an ordinary update in the queue of compactions, so the log orders it after each fold and before the records |
+
+A build whose folds passed every attempt, and which delayed a third of the finishes by 700 ms, passed 400 fresh seeds each of `FoldScenario` and of the full scenario, with 4,335 truncations.
+`RandomTreeTest` passed 1,500 seeds that mix them with pruning. It also passes without the fallback that clears an index whose pruned part is cut, so no test covers that rule.
+A truncation in the middle of an erasure's rewrite of the same partition was not tested.
+
+## A decision that outlives the home shard
+
+The argument above holds: its two runs differ only in the home shard's log, so no protocol can tell them apart while that log alone makes a commit. It does not show that the wait is needed.
+These designs remove it. Neither is built or measured, so the reps of a warehouse with an order in doubt still get their verdicts and no download.
+
+| Design | With the home shard down | Log rounds of a sync | What stands in the way |
+|---|---|---|---|
+| The most shared participant logs the decision, with the home shard's part. The home shard logs its locks in the first round, and applies its part like a participant | The warehouse aborts or finishes by itself. A dead warehouse leaves the rep's accounts in doubt, and most of their readers need that warehouse anyway | Three, as now | Verdicts would reach the home shard after later ones. The archive's closed timestamps, the feed's fence, resends, the salvage and erasure all take the home shard's entry for the commit. An order with two shared partitions protects one |
+| The outcome is a register on three other shards (Paxos Commit), and each participant first logs its writes | Every participant finishes while two of the three answer | Five | The same, and two more rounds and three more shards in each sync |
+
+The first is the one to build. It would also end the wait for a paused coordinator, since the warehouse could refuse a decision below a read that it has served.
 
 ## The five watermarks of the second run at full size
 
