@@ -86,6 +86,56 @@ class RandomTreeTest {
     deletionsByNode.keySet().forEach(this::checkSweptNode);
   }
 
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void readsFindRecordsThatFoldsHavePassed(int seed) {
+    random = new Random(seed);
+    tree = new TreeFixture(store, 1L << (10 + seed % 9));
+    insertNode();
+    for (int step = 0; step < STEP_COUNT / 8; step++) {
+      switch (random.nextInt(8)) {
+        case 0 -> insertNode();
+        case 1 -> deleteNode();
+        case 2 -> addConcurrently();
+        case 3 -> advanceCompaction(clock);
+        case 4, 5 -> runRareStep();
+        case 6 -> addAfterOutage();
+        default -> checkNode(selectNode());
+      }
+    }
+    finishCompaction();
+    tree.compactAll(horizon);
+    tree.restart();
+    nodes.forEach(this::checkNode);
+    checkTraversal();
+  }
+
+  /** An addition is in doubt while later ones to its field are folded. */
+  private void addAfterOutage() {
+    finishCompaction();
+    Cell cell = selectCell();
+    Map.Entry<Long, Long> read = getValues(cell).lastEntry();
+    long finalThrough = clock;
+    PartitionWrite.Builder late = createRecord();
+    TreeFixture.addField(late, cell, OperationKind.ADD, 1000)
+        .setPreviousValue(read == null ? Values.ABSENT : TreeFixture.createNumber(read.getValue()));
+    for (int count = random.nextInt(20); count > 0; count--) {
+      switch (random.nextInt(8)) {
+        case 0 -> insertNode();
+        case 1 -> checkValue(cell, NodeHistory.LATEST);
+        case 2 -> horizon = random.nextLong(horizon, finalThrough + 1);
+        case 3, 4, 5 -> tree.compactProvisionally(finalThrough, horizon);
+        default -> createAdditions(cell).forEach(tree::apply);
+      }
+    }
+    tree.applyAfterTruncation(late);
+    getValues(cell).put(finalThrough + 1, read == null ? 0 : read.getValue());
+    getValues(cell).tailMap(finalThrough, false).replaceAll((_, value) -> value + 1000);
+    checkValue(cell, finalThrough + 1);
+    checkValue(cell, NodeHistory.LATEST);
+    checkRecords();
+  }
+
   private void checkSweptNode(NodeId node) {
     try (TreeReader reader = tree.openReader()) {
       assertThat(reader.getHistory(node).getLatest().isTombstone()).isTrue();

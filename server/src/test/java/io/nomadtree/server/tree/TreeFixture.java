@@ -110,6 +110,25 @@ public final class TreeFixture {
     return compactor.finish().toBuilder();
   }
 
+  /** Applies one entry, whose folds pass the records that can arrive above {@code finalThrough}. */
+  void compactProvisionally(long finalThrough, long horizon) {
+    PartitionCompactor compactor =
+        tree.createCompactor(
+            _ -> true, _ -> finalThrough, horizon, version, new MemoryAccount(_ -> {}));
+    compactor.setFoldLimits(_ -> clock).compactDirtyPartitions(nextDueTimestamp++, clock);
+    apply(compactor.finish().toBuilder());
+  }
+
+  /** Applies a record that {@link #compactProvisionally} can have passed. */
+  void applyAfterTruncation(PartitionWrite.Builder record) {
+    PartitionCompactor compactor =
+        tree.createCompactor(_ -> true, _ -> 0, 0, version, new MemoryAccount(_ -> {}));
+    compactor.truncateIndexes(
+        ShardWrites.newBuilder().addPartitionWrites(record.build().toByteString()).build());
+    apply(compactor.finish().toBuilder());
+    apply(record);
+  }
+
   /** Applies one entry for the partitions that are due. */
   public void compactDuePartitions(long finalThrough, long horizon) {
     apply(computeCompaction(-1, finalThrough, horizon));

@@ -68,7 +68,7 @@ abstract class OutageTestBase {
     store.writeEntries(
         DeviceState.newBuilder().setHomeKey(createKey(homeShardId)).build(), List.of());
     SimulatedDevice device = fleet.addDevice(principal, store);
-    List.of(paths).forEach(device.getDevice()::subscribe);
+    device.getDevice().subscribe(paths);
     sync(device);
     return device;
   }
