@@ -165,7 +165,11 @@ record CauseFinder(TreeFacts tree, FactHistory history, Chain chain) {
             fact ->
                 failed.guard == GuardFailure.CHILDREN_CHANGED
                     && isChildAsRequested(failed.facts.getFirst().node(), fact));
-    if (cause != null) {
+    // An erased guard is false whatever the author's own operations have done.
+    if (cause != null
+        || (failed.guard == GuardFailure.PREDICATE_FALSE
+            && chain.getCurrentOperation() instanceof DecodedOperation.FieldAccess access
+            && access.isErased())) {
       return cause;
     }
     Set<OwnOperation> ownOperations = new TreeSet<>(Comparator.reverseOrder());

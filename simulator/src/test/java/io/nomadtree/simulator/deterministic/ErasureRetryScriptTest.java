@@ -2,12 +2,15 @@ package io.nomadtree.simulator.deterministic;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.nomadtree.client.Bounds;
 import io.nomadtree.client.Retry;
 import io.nomadtree.client.TransactionBuilder;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Resolutions;
+import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.TransactionId;
+import io.nomadtree.protocol.Verdict;
 import io.nomadtree.protocol.VerdictStatus;
 import io.nomadtree.server.proto.ErasureDocument;
 import io.nomadtree.server.proto.StoredErasure;
@@ -162,6 +165,18 @@ class ErasureRetryScriptTest extends ErasureTestBase {
     Transaction retained = rep.copyStore().findEntry(addition.getNonce()).transaction();
     assertThat(retained.getOperations(0).getIsErased()).isEqualTo(erasesSurvivor);
     assertThat(getFields(office, bolt).containsKey("balance")).isEqualTo(!erasesSurvivor);
+  }
+
+  @Test
+  void blamesNoOwnOperationForAnErasedGuard() {
+    queue(tx -> tx.add(customer, "balance", 1));
+    TransactionId order = queue(tx -> tx.add(customer, "balance", -1, Bounds.atLeast(0)));
+    operator.awaitRewrite(operator.erase(customer, "balance"));
+
+    Verdict verdict = getVerdict(rep, order);
+
+    assertThat(verdict.getError().getCode()).isEqualTo(ErrorCode.GUARD_FALSE_AT_BASE);
+    assertThat(verdict.hasConflict()).isFalse();
   }
 
   private TransactionId queue(Consumer<TransactionBuilder> body) {
