@@ -35,7 +35,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.SequencedMap;
 import java.util.Set;
+import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -70,8 +72,12 @@ final class ErasureScenario {
   private final List<NodeId> accountNodes = new ArrayList<>();
   private final Map<NodeId, Integer> accountsByNode = new HashMap<>();
   private final Map<String, Ownership> ordersByName = new HashMap<>();
-  private final Map<TransactionId, Work> workById = new LinkedHashMap<>();
-  private final Set<TransactionId> retriedIds = new HashSet<>();
+  private final SequencedMap<TransactionId, Work> workById = new LinkedHashMap<>();
+  private final Map<String, TransactionId> phoneEditsByText = new HashMap<>();
+
+  /** The work that is not redirected any more. */
+  private final Set<TransactionId> fixedIds = new HashSet<>();
+
   private final List<Ending> endings = new ArrayList<>();
 
   /** The accounts that are deleted or merged, and those that have ever been. */
@@ -203,6 +209,9 @@ final class ErasureScenario {
   private void queuePhone(SimulatedDevice rep, NodeId node) {
     int account = accountsByNode.get(node);
     Ownership ownership = ledger.createOwnership(account);
+    // The edit keeps the value that it has observed, wherever a retry puts that value.
+    String observed = rep.getDevice().read(view -> view.getNode(node).getText("phone"));
+    fixedIds.add(phoneEditsByText.get(observed));
     String phone = ledger.createText();
     long base =
         queue(
@@ -210,6 +219,7 @@ final class ErasureScenario {
             phone,
             tx -> tx.set(node, "phone", phone));
     ledger.addMarker(phone, ownership, /* isAccountField= */ true, base);
+    phoneEditsByText.put(phone, workById.sequencedKeySet().getLast());
   }
 
   private void queueOrder(SimulatedDevice rep, NodeId node) {
@@ -366,11 +376,17 @@ final class ErasureScenario {
 
   private boolean tryRevert(TransactionId id) {
     operator.listErasures().forEach(operator::awaitRewrite);
-    return callOffice(
-            "POST /v1/revert", "{'transaction':'%s'}".formatted(TransactionIds.format(id)))
-        .at("/results/0/outcome")
-        .asText()
-        .equals("reverted");
+    try {
+      return callOffice(
+              "POST /v1/revert", "{'transaction':'%s'}".formatted(TransactionIds.format(id)))
+          .at("/results/0/outcome")
+          .asText()
+          .equals("reverted");
+    } catch (CompletionException e) {
+      // A last check can have begun another rewrite meanwhile.
+      assertThat(e).hasMessageContaining("an erasure has yet to rewrite the history");
+      return false;
+    }
   }
 
   /** The office or the author redirects failed work on an account to another one. */
@@ -381,7 +397,7 @@ final class ErasureScenario {
                 // Work that waits after a restore takes no redirect.
                 .filter(each -> !Claims.isWaiting(each.getVerdict()))
                 .map(each -> each.getTransaction().getId())
-                .filter(each -> workById.containsKey(each) && !retriedIds.contains(each))
+                .filter(each -> workById.containsKey(each) && !fixedIds.contains(each))
                 .filter(each -> !workById.get(each).ownerships.isEmpty())
                 .toList());
     Integer target = drawAccount(each -> isLive(each) && !ledger.hasErasure(each));
@@ -390,7 +406,7 @@ final class ErasureScenario {
     }
     Work work = workById.get(id);
     boolean isByAuthor = random.nextBoolean();
-    retriedIds.add(id);
+    fixedIds.add(id);
     if (isByAuthor) {
       retryOnDevice(id, accountNodes.get(target));
     }
