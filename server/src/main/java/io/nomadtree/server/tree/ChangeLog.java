@@ -1,5 +1,6 @@
 package io.nomadtree.server.tree;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.server.storage.KeyValueStore;
@@ -7,15 +8,17 @@ import io.nomadtree.server.storage.RangeCursor;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Reads the records that change the tree, from the {@link ChangeTail} if that has them all. */
+/** Reads the records that change the tree, from the {@link ChangeTail} as far as it has them. */
 public final class ChangeLog {
   /** The key of a record within its partition. */
   public record Position(long timestamp, int partIndex) {
@@ -62,9 +65,9 @@ public final class ChangeLog {
 
   /** Returns the first commit timestamp in a partition above {@code from}, or LATEST. */
   public long findFirstChange(long placementKey, long from) {
-    List<ChangeTail.Change> recent = changeTail.list(placementKey, from, NodeHistory.LATEST);
-    if (recent != null) {
-      return recent.isEmpty() ? NodeHistory.LATEST : recent.getFirst().timestamp();
+    ChangeTail.Listing recent = changeTail.list(placementKey, from, NodeHistory.LATEST);
+    if (recent.isComplete()) {
+      return recent.changes().isEmpty() ? NodeHistory.LATEST : recent.changes().getFirst().timestamp();
     }
     List<Position> positions = listPositions(placementKey, from, NodeHistory.LATEST);
     if (positions != null) {
@@ -114,20 +117,26 @@ public final class ChangeLog {
 
   /** Returns a source of the records from the commit of {@code start} on, which ends with null. */
   private Supplier<@Nullable EncodedWrite> scan(long placementKey, Position start, long to) {
-    List<ChangeTail.Change> recent = changeTail.list(placementKey, start.timestamp - 1, to);
-    if (recent != null) {
-      Iterator<ChangeTail.Change> changes = recent.iterator();
+    ChangeTail.Listing recent = changeTail.list(placementKey, start.timestamp - 1, to);
+    if (recent.isComplete()) {
+      Iterator<ChangeTail.Change> changes = recent.changes().iterator();
       return () -> changes.hasNext() ? new EncodedWrite(changes.next().write()) : null;
     }
     List<Position> listed = listPositions(placementKey, start.timestamp - 1, to);
-    if (listed == null || listed.size() > MAX_GET_COUNT) {
+    if (listed == null || listed.size() - recent.changes().size() > MAX_GET_COUNT) {
       return scanStored(placementKey, start, to);
+    }
+    Map<Position, ByteString> writesByPosition = new HashMap<>();
+    for (ChangeTail.Change change : recent.changes()) {
+      writesByPosition.put(new Position(change.timestamp(), change.partIndex()), change.write());
     }
     Iterator<Position> positions = listed.iterator();
     return () -> {
       EncodedWrite record = null;
       while (record == null && positions.hasNext()) {
-        record = reader.loadRecord(placementKey, positions.next());
+        Position position = positions.next();
+        ByteString write = writesByPosition.get(position);
+        record = write != null ? new EncodedWrite(write) : reader.loadRecord(placementKey, position);
       }
       return record;
     };

@@ -52,6 +52,9 @@ final class ChangeTail {
   /** {@code write} is a serialized {@link PartitionWrite}. */
   record Change(long timestamp, int partIndex, ByteString write) {}
 
+  /** Records in commit order. Unless it {@code isComplete}, the tail has lost earlier arrivals. */
+  record Listing(List<Change> changes, boolean isComplete) {}
+
   private static final Comparator<Change> ORDER =
       Comparator.comparingLong(Change::timestamp).thenComparingInt(Change::partIndex);
 
@@ -121,8 +124,8 @@ final class ChangeTail {
     }
   }
 
-  /** Returns a partition's records in {@code (from, to]} in order, or null if some are missing. */
-  @Nullable List<Change> list(long placementKey, long from, long to) {
+  /** Returns those of a partition's records in {@code (from, to]} that it still has. */
+  Listing list(long placementKey, long from, long to) {
     long bound = filter.getChangeBound(placementKey);
     AtomicLongArray slots = heads;
     long address = slots == null ? 0 : slots.get(filter.getSlot(placementKey));
@@ -130,7 +133,7 @@ final class ChangeTail {
     for (int length = 0; bound > from; length++) {
       ByteBuffer bytes = memory.findSegment(address >>> Integer.SIZE);
       if (bytes == null || length == MAX_CHAIN_LENGTH) {
-        return null;
+        break;
       }
       int offset = (int) address;
       long timestamp = bytes.getLong(offset + TIMESTAMP);
@@ -148,6 +151,6 @@ final class ChangeTail {
       bound = bytes.getLong(offset + PREVIOUS_BOUND);
     }
     changes.sort(ORDER);
-    return changes;
+    return new Listing(changes, /* isComplete= */ bound <= from);
   }
 }
