@@ -5,6 +5,7 @@ import io.nomadtree.server.replication.proto.LogPosition;
 import io.nomadtree.server.storage.WriteBatch;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.function.BooleanSupplier;
 
 /**
  * Applies committed entries to one state store, and truncates the log behind what that store has
@@ -19,6 +20,13 @@ final class LogApplier {
   /** A follower that is catching up can extend the retained log by at most this factor. */
   private static final int MAX_RETENTION_FACTOR = 32;
 
+  /**
+   * A part of the log that is applied.
+   *
+   * @param isFlushed also notices the flushes that the store starts when its buffer is full
+   */
+  private record Segment(long endIndex, BooleanSupplier isFlushed) {}
+
   private final ReplicationOptions options;
   private final ReplicaLog log;
   private final StateStore state;
@@ -26,8 +34,8 @@ final class LogApplier {
   private final ControlEntries controlEntries;
   private final BackgroundQueue background;
 
-  /** The last index of each applied segment that the log retains, oldest first. */
-  private final Deque<Long> segmentEndIndexes = new ArrayDeque<>();
+  /** Those that the log retains, oldest first. */
+  private final Deque<Segment> segments = new ArrayDeque<>();
 
   private long openSegmentBytes;
   private long flushedIndex;
@@ -52,7 +60,8 @@ final class LogApplier {
     long baseIndex = log.getBase().getIndex();
     long segmentCount = Math.min(options.retainedSegmentCount(), flushedIndex - baseIndex);
     for (long i = 1; i <= segmentCount; i++) {
-      segmentEndIndexes.add(baseIndex + (flushedIndex - baseIndex) * i / segmentCount);
+      segments.add(
+          new Segment(baseIndex + (flushedIndex - baseIndex) * i / segmentCount, () -> true));
     }
   }
 
@@ -83,7 +92,7 @@ final class LogApplier {
     openSegmentBytes += entry.getPayload().size() + ENTRY_OVERHEAD_BYTES;
     if (openSegmentBytes >= options.segmentBytes()) {
       openSegmentBytes = 0;
-      segmentEndIndexes.add(position.getIndex());
+      segments.add(new Segment(position.getIndex(), state.getStore().createFlushCondition()));
     }
   }
 
@@ -93,17 +102,17 @@ final class LogApplier {
    * @param neededIndex the first index that a responsive follower lacks
    */
   void truncateLog(long neededIndex) {
-    while (segmentEndIndexes.size() > options.retainedSegmentCount()) {
-      long endIndex = segmentEndIndexes.element();
+    while (segments.size() > options.retainedSegmentCount()) {
+      long endIndex = segments.element().endIndex;
       if (endIndex >= neededIndex
-          && segmentEndIndexes.size() <= options.retainedSegmentCount() * MAX_RETENTION_FACTOR) {
+          && segments.size() <= options.retainedSegmentCount() * MAX_RETENTION_FACTOR) {
         return;
       }
-      if (endIndex > flushedIndex) {
+      if (endIndex > flushedIndex && !segments.element().isFlushed.getAsBoolean()) {
         startFlush();
         return;
       }
-      log.truncatePrefix(log.readPosition(segmentEndIndexes.remove()));
+      log.truncatePrefix(log.readPosition(segments.remove().endIndex));
     }
   }
 
@@ -117,7 +126,7 @@ final class LogApplier {
       return false;
     }
     if (index > log.getBase().getIndex()) {
-      segmentEndIndexes.removeIf(endIndex -> endIndex <= index);
+      segments.removeIf(segment -> segment.endIndex <= index);
       log.truncatePrefix(log.readPosition(index));
     }
     return true;

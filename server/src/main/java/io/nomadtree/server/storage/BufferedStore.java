@@ -5,8 +5,10 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -193,6 +195,12 @@ final class BufferedStore implements KeyValueStore {
   public void flush() {
     freezeBuffer();
     flushFrozenBuffers();
+  }
+
+  @Override
+  public BooleanSupplier createFlushCondition() {
+    Future<?> result = version.getActiveBuffer().getFlushResult();
+    return () -> result.state() == Future.State.SUCCESS;
   }
 
   @Override

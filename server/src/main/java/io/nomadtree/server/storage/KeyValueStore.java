@@ -1,6 +1,7 @@
 package io.nomadtree.server.storage;
 
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,6 +49,12 @@ public interface KeyValueStore extends AutoCloseable {
 
   /** Blocks until all earlier writes are durable. Any thread can call it. */
   void flush();
+
+  /**
+   * Returns a condition that holds only once all writes so far are durable. It starts no flush, and
+   * can stay false if the last flush has already covered them.
+   */
+  BooleanSupplier createFlushCondition();
 
   /**
    * Completes once no file of the store has a value that an earlier write has replaced or deleted.

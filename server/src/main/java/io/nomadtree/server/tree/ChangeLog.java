@@ -67,7 +67,9 @@ public final class ChangeLog {
   public long findFirstChange(long placementKey, long from) {
     ChangeTail.Listing recent = changeTail.list(placementKey, from, NodeHistory.LATEST);
     if (recent.isComplete()) {
-      return recent.changes().isEmpty() ? NodeHistory.LATEST : recent.changes().getFirst().timestamp();
+      return recent.changes().isEmpty()
+          ? NodeHistory.LATEST
+          : recent.changes().getFirst().timestamp();
     }
     List<Position> positions = listPositions(placementKey, from, NodeHistory.LATEST);
     if (positions != null) {
@@ -136,7 +138,8 @@ public final class ChangeLog {
       while (record == null && positions.hasNext()) {
         Position position = positions.next();
         ByteString write = writesByPosition.get(position);
-        record = write != null ? new EncodedWrite(write) : reader.loadRecord(placementKey, position);
+        record =
+            write != null ? new EncodedWrite(write) : reader.loadRecord(placementKey, position);
       }
       return record;
     };

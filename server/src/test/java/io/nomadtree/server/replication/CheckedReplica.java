@@ -9,6 +9,7 @@ import io.nomadtree.server.replication.proto.GroupPlacement;
 import io.nomadtree.server.replication.proto.LogPosition;
 import io.nomadtree.server.rpc.Futures;
 import io.nomadtree.server.runtime.Scheduler;
+import io.nomadtree.server.simulation.MemoryStore;
 import io.nomadtree.server.storage.KeyValueStore;
 import io.nomadtree.server.storage.WriteBatch;
 import java.nio.ByteBuffer;
@@ -207,6 +208,10 @@ final class CheckedReplica implements ReplicatedStateMachine {
 
   private static byte[] createKey(int index) {
     return ByteBuffer.allocate(5).put((byte) 1).putInt(index).array();
+  }
+
+  long getFlushCount() {
+    return ((MemoryStore) store).getFlushCount();
   }
 
   void flushStore() {

@@ -14,6 +14,7 @@ import java.util.NavigableMap;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 
 /**
  * A {@link KeyValueStore} or {@link LogStore} in memory, for one thread. It keeps every version of
@@ -37,6 +38,7 @@ public final class MemoryStore implements KeyValueStore, LogStore {
   private final Runnable onStep;
   private long cursorStepCount;
   private long lookupCount;
+  private long flushCount;
   private long lastSequence;
   private long flushedSequence;
   private long purgedSequence;
@@ -54,6 +56,10 @@ public final class MemoryStore implements KeyValueStore, LogStore {
 
   public long getCursorStepCount() {
     return cursorStepCount;
+  }
+
+  public long getFlushCount() {
+    return flushCount;
   }
 
   public long getLookupCount() {
@@ -177,7 +183,14 @@ public final class MemoryStore implements KeyValueStore, LogStore {
     checkUsable();
     onStep.run();
     flushedSequence = lastSequence;
+    flushCount++;
     onStep.run();
+  }
+
+  @Override
+  public BooleanSupplier createFlushCondition() {
+    long sequence = lastSequence;
+    return () -> flushedSequence >= sequence;
   }
 
   @Override

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -62,6 +63,22 @@ class BufferedStoreTest {
             new FileStorageEngine(directory, MEMORY_BUDGET_BYTES, key -> key.length % 2 == 0);
         KeyValueStore.Cursor cursor = engine.openStore("state").openCursor()) {
       checkRange(new View(cursor, false, expected), new byte[0], Integer.MAX_VALUE);
+    }
+  }
+
+  @Test
+  void flushConditionHoldsOnceTheEarlierWritesAreInAFile() {
+    try (var engine = new FileStorageEngine(directory, 64 << 20, _ -> false)) {
+      KeyValueStore store = engine.openStore("state");
+      writeNumber(store, 1);
+      BooleanSupplier first = store.createFlushCondition();
+      assertThat(first.getAsBoolean()).isFalse();
+
+      store.flush();
+      writeNumber(store, 2);
+
+      assertThat(first.getAsBoolean()).isTrue();
+      assertThat(store.createFlushCondition().getAsBoolean()).isFalse();
     }
   }
 
