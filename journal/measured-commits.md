@@ -117,4 +117,4 @@ The host wait of `c0070489` includes [the archive's pairs](archive.md#paired-run
 | `1d7758dc` | | 977 | 10.04 | 9.8 | 234, with the mirror's run |
 
 All checks passed. Both systems were far slower than [at `659992bc`](earlier-figures.md#storm), with medians of 1,678 and 953 syncs/s. The ratio fell from 1.76 to 1.44, and that of the CPU from 1.79 to 1.62.
-The contended host and the archive may explain that, but no run separates them from a regression. The steady workload was not repeated.
+The contended host and the archive may explain that, but no run separates them from a regression. [A later comparison](storm-regression.md) found one. The steady workload was not repeated.
