@@ -62,7 +62,11 @@ final class KeptWorkReporter {
     SweepResult report = Objects.requireNonNull(reportsByErasureId.get(erasureId));
     Runnable resender = () -> leadership.schedule(() -> sendReport(erasureId), RESEND_MILLIS);
     Futures.onComplete(
-        calls.callRoot(ErasureRequest.newBuilder().setReportKeptWork(report)),
+        leadership
+            .getTasks()
+            .monitorRun(
+                "reporting late work to an erasure",
+                calls.callRoot(ErasureRequest.newBuilder().setReportKeptWork(report))),
         leadership,
         response -> {
           if (response.getIsDone() && reportsByErasureId.remove(erasureId, report)) {
