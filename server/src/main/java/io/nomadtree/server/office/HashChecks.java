@@ -29,7 +29,7 @@ final class HashChecks {
   OptionalInt awaitCheck(UploadName name, int size, Supplier<Integer> check, Executor executor) {
     CompletableFuture<Integer> started = new CompletableFuture<>();
     CompletableFuture<Integer> running = checks.computeIfAbsent(name, _ -> started);
-    if (running == started) {
+    if (running.equals(started)) {
       var _ = started.completeAsync(() -> runCheck(name, size, check, started), executor);
     }
     boolean hasEnded =
