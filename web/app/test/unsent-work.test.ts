@@ -66,6 +66,23 @@ async function startUpdateProxy() {
   return proxy;
 }
 
+/** Returns a function that stops the service worker that is now active, if another one waits. */
+async function createWorkerStopper({ context, page }: Rep): Promise<() => Promise<void>> {
+  const devTools = await context.newCDPSession(page);
+  const statuses = new Map<string, string>();
+  devTools.on("ServiceWorker.workerVersionUpdated", ({ versions }) => {
+    versions.forEach(({ versionId, status }) => statuses.set(versionId, status));
+  });
+  await devTools.send("ServiceWorker.enable");
+  await expect.poll(() => [...statuses.values()]).toEqual(["activated"]);
+  const [versionId = ""] = statuses.keys();
+  return async () => {
+    if ([...statuses.values()].includes("installed")) {
+      await devTools.send("ServiceWorker.stopWorker", { versionId });
+    }
+  };
+}
+
 test("an update keeps an unsent order and a draft, and starts offline", async () => {
   const proxy = await startUpdateProxy();
   const rep = await Rep.open(`${proxy.url}/app/#token=${await issueRepToken("updated")}`);
@@ -75,10 +92,16 @@ test("an update keeps an unsent order and a draft, and starts offline", async ()
   await rep.page.getByLabel("New note").fill("Half written");
 
   // This start installs the update, and the former version keeps running.
+  const stopFormerWorker = await createWorkerStopper(rep);
   proxy.isUpdated = true;
   await rep.page.reload();
+  await rep.waitForTopBar("1 saved on tablet");
   await expect
-    .poll(() => rep.page.evaluate(() => caches.keys()))
+    .poll(async () => {
+      // Chromium sometimes keeps an installed update waiting for minutes, until that worker stops.
+      await stopFormerWorker();
+      return rep.page.evaluate(() => caches.keys());
+    })
     .toEqual([`rep-app-${"0".repeat(32)}`]);
   const secondNumber = await rep.placeOrder({ [PRODUCT]: 2 });
   expect(secondNumber).not.toBe(firstNumber);
