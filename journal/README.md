@@ -83,6 +83,11 @@ the [manual](../README.md#documentation) describes today's. [bugs/](bugs) has th
 - [The download of a territory](territory-downloads.md)
 - [Downloads that are copied from stored bytes](copied-downloads.md)
 - [The calls to the root and the price list](hot-leaders.md)
+- [Leases on the root's partition and the price list](partition-leases.md)
+- [Prices that are cached before the morning](source-preloading.md)
+- [Moving leaderships off a slow machine](slow-nodes.md)
+- [Reading the latest state of a long history](field-catalog.md)
+- [Why the storm's ratio to PostgreSQL fell](storm-regression.md)
 - [Which commits a download waits for](read-gate.md)
 - [Why the scans of one partition queued for seconds](scan-queues.md)
 - [Scopes that are named by a digest](named-scopes.md)
