@@ -83,6 +83,17 @@ Closed leases are the only design that takes the leaders out of a sync's path. A
 The Raft messages fell because each removed scan had confirmed a leader with five replicas. Renewals and probes explain only 0.6 of the 1.4 further messages on the commit channel; we did not find the rest.
 **The times show no gain**: no leader is slow or saturated on that machine, and the host disturbed the first run. The gain in scaling needs separate servers, and these runs do not measure it.
 
+Saturated, with 7,000 devices, 4 accounts in a territory and 384 syncs in progress, the final code alternated with itself without the use of leases. The measured half lasts under 3 s, on cold JVMs that share the 32 cores.
+
+| | Without leases | With them |
+|---|---|---|
+| Scans for each sync | 4.73, 4.74, 4.82 | **2.87, 2.89, 2.87** |
+| Syncs/s | 1,259, 1,478, 1,523 | 1,376, 1,416, 1,488 |
+| CPU ms for each sync | 9.4, 8.5, 8.5 | 8.5, 9.3, 8.4 |
+| p99 ms | 1,180, 761, 938 | 1,093, 1,344, 1,120 |
+
+So the leases stay in use under saturation. The rate is unchanged within the runs' range. The median p99 is a fifth higher, also within that range; we did not look for a cause.
+
 ## The upload's calls to those shards
 
 In those runs, a sync made under 0.02 calls that load prices, and 0.11 for [leases on ancestors](position-leases.md), before and after. In the simulation no prepare reached either shard.
@@ -109,4 +120,4 @@ An order is priced at its base, which the node's cache of prices answers without
 Each fails at least one script of `PartitionLeaseScriptTest`: a write does not wait; it does not close; a new leader forgets the leases; a lease is extended beside a prepared write; a sync needs no read quorum;
 an answer outlives a change, or an erasure's rewrite; an answer that followed a link is kept; all scans are local; leases are granted at cluster version 0.
 
-`LeaseScenario` ran about 1,500 fresh seeds under faults without a violation. Two failed in the scenario itself, which read the clock of a stopped node, and pass now.
+`LeaseScenario` ran 3,000 fresh seeds on the final code, and 1,300 before the early probe, without a violation. Half of them have random faults. Four failed in the scenario itself, which read the clock of a stopped node, and pass now.
