@@ -28,5 +28,9 @@ The task is one loop over 256 KiB. Hashing was rejected because some processors 
 
 ## Results
 
-`ScalingScriptTest` shows the decisions on the simulation, which sets the measured time. **No gain in the p99 is measured, and the task has not run on such a machine.** Whether it is slowed as much as the
-node's own threads were is open. `reference_task_seconds` shows that for each node.
+**The rule is not in the product**, but in [experiments](../experiments/slow-node-balancer/README.md). It made the right decisions in the simulation, which sets the measured time, and no gain in the p99 was measured.
+
+It then failed on 100 separate servers of 2 cores. While one shard was saturated by a load, the rule flagged four nodes in turn as they led that shard: 2.6 to 3.1 ms, against a median of 0.9.
+The wait for a core measures the node's own load, so the slowness did follow the shard. With the load balancer's moves, that shard changed its leader 20 times in 10 minutes, and each change restarted two snapshots.
+
+The task's CPU time alone would not follow the shard, but it misses the time that a host takes. That was not tried.

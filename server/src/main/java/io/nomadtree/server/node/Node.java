@@ -273,11 +273,6 @@ final class Node implements AutoCloseable {
             "nomadtree_storage_block_reads",
             "Blocks that the stores have read from their files, also through the page cache.",
             storage::countBlockReads);
-    api.getMetrics()
-        .addGauge(
-            "nomadtree_reference_task_seconds",
-            "The median time of a fixed short task in the last minute, with its wait for a core.",
-            () -> service.getTopology().getResponseMicros() / 1e6);
     api.getMetrics().addDegradation(replication::getLogLatencyMillis, transport::countRelayedPeers);
     api.getMetrics().addArchive(service.getArchiveGate());
     api.getMetrics().addPageCache(service.getReadServices().pages());

@@ -29,12 +29,6 @@ public interface Environment {
    */
   long measureStarvationMicros();
 
-  /**
-   * Runs a fixed task of about 0.5 ms, and returns its time plus {@link #getWakeUpMicros}. One
-   * scheduler calls it.
-   */
-  long measureResponseMicros();
-
   /** Returns how long a task has hung in a system call, or 0 if none has for 20 s. */
   int getHungTaskMillis();
 

@@ -40,7 +40,6 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
   private final SocketPoller poller = new SocketPoller(this::runTask);
   private final WorkerPool workers = new WorkerPool(poller, System::nanoTime, this::runTask);
   private final HungTaskDetector hungTasks = new HungTaskDetector();
-  private final ReferenceTask referenceTask = new ReferenceTask();
   private final WorkerPool.TaskQueue schedulerQueue;
   private final StarvationMeter starvation;
   private final Executor commitPool;
@@ -105,13 +104,6 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
   @Override
   public long measureStarvationMicros() {
     return starvation.addSample(System.nanoTime(), SYSTEM.getProcessCpuTime(), getWakeUpMicros());
-  }
-
-  @Override
-  public long measureResponseMicros() {
-    long startNanos = System.nanoTime();
-    referenceTask.run();
-    return TimeUnit.NANOSECONDS.toMicros(System.nanoTime() - startNanos) + getWakeUpMicros();
   }
 
   @Override

@@ -17,7 +17,6 @@ import io.nomadtree.server.runtime.Scheduler;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -50,7 +49,6 @@ final class Controller {
   private final Map<Integer, ReceivedReport> reportsByNodeId = new TreeMap<>();
   private final Map<Integer, Long> nextSplitTicksByShardId = new HashMap<>();
   private final LoadBalancer loadBalancer = new LoadBalancer();
-  private final SlowNodeBalancer slowNodeBalancer = new SlowNodeBalancer();
   private final WeightBalancer weightBalancer = new WeightBalancer();
 
   /** The last map that was appended. It need not be committed yet. */
@@ -162,18 +160,13 @@ final class Controller {
         });
     ClusterVersions.activateIfSaved(next, reports);
     SharedShards.markShards(next, reports.values());
-    Set<Integer> slowNodeIds =
-        next.getSettings().getBalances()
-            ? slowNodeBalancer.updateSlowNodes(reports.values(), tickCount)
-            : Set.of();
     new PlacementPlanner(
             next,
             reports.keySet(),
             nodeId -> reports.containsKey(nodeId) && reports.get(nodeId).getIsWarmingUp())
-        .plan(nodeId -> !loadBalancer.holdsLeaders(tickCount) && !slowNodeIds.contains(nodeId));
+        .plan(/* evensLeaderCounts= */ !loadBalancer.holdsLeaders(tickCount));
     if (next.getSettings().getBalances()) {
-      slowNodeBalancer.balance(next, reports, tickCount);
-      loadBalancer.balance(next, reports, slowNodeIds, tickCount);
+      loadBalancer.balance(next, reports, tickCount);
       weightBalancer.balance(next, reports, tickCount);
     }
   }

@@ -50,12 +50,8 @@ final class LoadBalancer {
     return tick < holdEndTick;
   }
 
-  /** {@code reportsByNodeId} has the responsive nodes. The slow ones get no leadership. */
-  void balance(
-      ClusterMap.Builder map,
-      Map<Integer, NodeReport> reportsByNodeId,
-      Set<Integer> slowNodeIds,
-      long tick) {
+  /** {@code reportsByNodeId} has the responsive nodes. */
+  void balance(ClusterMap.Builder map, Map<Integer, NodeReport> reportsByNodeId, long tick) {
     reportsByNodeId
         .values()
         .forEach(report -> startCooldowns(map, report, reportsByNodeId.keySet(), tick));
@@ -67,7 +63,6 @@ final class LoadBalancer {
     for (NodeReport source : busyReports) {
       if (tick >= nextTicksByNodeId.getOrDefault(source.getNode().getId(), 0L)) {
         listTransfers(map, source, reportsByNodeId, tick).stream()
-            .filter(transfer -> !slowNodeIds.contains(transfer.receiver))
             .min(
                 Comparator.comparingDouble(Transfer::peakPercent)
                     .thenComparingInt(Transfer::receiverPercent))

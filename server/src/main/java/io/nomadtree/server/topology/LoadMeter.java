@@ -8,17 +8,14 @@ import java.util.IntSummaryStatistics;
 import java.util.Map;
 
 /**
- * Moving averages of one node's CPU use and of the requests that each of its replicas serves, and
- * its response time. Confined to the topology's scheduler, which calls {@link #update} once a
- * second.
+ * Moving averages of one node's CPU use and of the requests that each of its replicas serves.
+ * Confined to the topology's scheduler, which calls {@link #update} once a second.
  */
 final class LoadMeter {
   private static final double NEW_SAMPLE_WEIGHT = 0.4;
 
   /** Longer than the bursts of garbage collection, flushes and most compactions. */
   private static final int CPU_WINDOW_SECONDS = 10;
-
-  private static final int RESPONSE_WINDOW_SECONDS = 60;
 
   private record Requests(long totalCount, double perSecond) {}
 
@@ -28,12 +25,6 @@ final class LoadMeter {
   private int sampleIndex;
   private double cpuLoad;
 
-  /** It starts with zeros, so the median is 0 until half of the window is measured. */
-  private final long[] recentResponseMicros = new long[RESPONSE_WINDOW_SECONDS];
-
-  private int responseIndex;
-  private volatile int responseMicros;
-
   LoadMeter(Environment environment) {
     this.environment = environment;
   }
@@ -42,7 +33,6 @@ final class LoadMeter {
     cpuLoad = addSample(cpuLoad, environment.measureCpuLoad());
     recentCpuPercents[sampleIndex] = (int) Math.round(100 * cpuLoad);
     sampleIndex = (sampleIndex + 1) % CPU_WINDOW_SECONDS;
-    updateResponseTime();
     Map<Integer, Requests> updated = new HashMap<>();
     for (GroupReplica replica : replicas) {
       int groupId = replica.getContext().groupId();
@@ -52,21 +42,6 @@ final class LoadMeter {
       updated.put(groupId, new Requests(totalCount, addSample(previous.perSecond, newCount)));
     }
     requestsByGroupId = updated;
-  }
-
-  /** A warm-up occupies all cores, which says nothing about the machine. */
-  private void updateResponseTime() {
-    long sampleMicros = environment.measureResponseMicros();
-    recentResponseMicros[responseIndex] = environment.isWarmingUp() ? 0 : sampleMicros;
-    responseIndex = (responseIndex + 1) % RESPONSE_WINDOW_SECONDS;
-    long[] sorted = recentResponseMicros.clone();
-    Arrays.sort(sorted);
-    responseMicros = Math.clamp(sorted[RESPONSE_WINDOW_SECONDS / 2], 0, Integer.MAX_VALUE);
-  }
-
-  /** Any thread can call it. */
-  int getResponseMicros() {
-    return responseMicros;
   }
 
   IntSummaryStatistics getRecentCpuPercents() {

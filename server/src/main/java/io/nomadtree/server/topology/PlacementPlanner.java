@@ -62,8 +62,7 @@ final class PlacementPlanner {
     Arrays.setAll(copysetLabels, nodeId -> replicaCounts[nodeId] == 0 ? 0 : copysetLabels[nodeId]);
   }
 
-  /** It evens out the numbers of leaderships among the nodes that {@code takesPart} accepts. */
-  void plan(IntPredicate takesPart) {
+  void plan(boolean evensLeaderCounts) {
     if (MapEdits.hasUnreportedHost(map)) {
       return;
     }
@@ -78,8 +77,8 @@ final class PlacementPlanner {
       shards.forEach(this::spreadOverZones);
       shards.forEach(this::spreadOverCopysets);
       balanceReplicas(shards, fillCopysets(shards));
-      if (ClusterMaps.isSettled(map.build())) {
-        new LeaderBalancer(map, usableNodeIds.stream().filter(takesPart::test).toList()).balance();
+      if (evensLeaderCounts && ClusterMaps.isSettled(map.build())) {
+        new LeaderBalancer(map, usableNodeIds).balance();
       }
     }
   }

@@ -153,11 +153,6 @@ public final class Topology {
     return map;
   }
 
-  /** Returns the {@code response_micros} of this node's reports. */
-  public int getResponseMicros() {
-    return loadMeter.getResponseMicros();
-  }
-
   /** Returns the calls that this node's replicas have served, by group ID and kind. */
   public Map<Integer, Map<String, Long>> countCalls() {
     Map<Integer, Map<String, Long>> counts = new TreeMap<>();
@@ -329,8 +324,7 @@ public final class Topology {
 
   /** Returns the part of {@code report} whose change must not wait for the next second. */
   private static NodeReport removeMeasurements(NodeReport report) {
-    NodeReport.Builder state =
-        report.toBuilder().clearMinCpuPercent().clearMaxCpuPercent().clearResponseMicros();
+    NodeReport.Builder state = report.toBuilder().clearMinCpuPercent().clearMaxCpuPercent();
     for (LeaderReport.Builder leader : state.getLeadersBuilderList()) {
       leader
           .clearRequestsPerSecond()
@@ -346,7 +340,6 @@ public final class Topology {
             .setSavedClusterVersion(map.getSettings().getClusterVersion())
             .setNode(node.self())
             .setIsWarmingUp(node.environment().isWarmingUp())
-            .setResponseMicros(loadMeter.getResponseMicros())
             .setMinCpuPercent(loadMeter.getRecentCpuPercents().getMin())
             .setMaxCpuPercent(loadMeter.getRecentCpuPercents().getMax());
     for (GroupReplica replica : replicas.join().getAll()) {

@@ -25,7 +25,6 @@ import java.util.function.Supplier;
  * Once the process has ended, none of its tasks run and none of its messages are sent.
  */
 public final class SimulatedProcess implements Environment, Transport {
-  private static final long REFERENCE_TASK_MICROS = 100;
   private static final long START_WALL_CLOCK_MILLIS = 1_800_000_000_000L;
 
   private final Simulation simulation;
@@ -111,11 +110,6 @@ public final class SimulatedProcess implements Environment, Transport {
   @Override
   public long measureStarvationMicros() {
     return wakeUpMicros;
-  }
-
-  @Override
-  public long measureResponseMicros() {
-    return REFERENCE_TASK_MICROS + wakeUpMicros;
   }
 
   /** Sets what the process measures. It slows nothing down. */

@@ -9,7 +9,6 @@ import io.nomadtree.server.proto.LeaderReport;
 import io.nomadtree.server.proto.NodeReport;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -21,7 +20,6 @@ class LoadBalancerTest {
 
   private final LoadBalancer balancer = new LoadBalancer();
   private final int[] ratesByShardId = {0, 100, 100, 100, 100, 100, 100};
-  private Set<Integer> slowNodeIds = Set.of();
   private ClusterMap.Builder map = createMap(nodeId -> "host-" + nodeId);
 
   @Test
@@ -33,15 +31,6 @@ class LoadBalancerTest {
     assertThat(listPreferredLeaders()).containsExactly(1, 2, 3, 3, 2, 3);
     assertThat(balancer.holdsLeaders(LoadBalancer.HOLD_TICKS - 1)).isTrue();
     assertThat(balancer.holdsLeaders(LoadBalancer.HOLD_TICKS)).isFalse();
-  }
-
-  @Test
-  void movesNothingToASlowNode() {
-    slowNodeIds = Set.of(3);
-
-    balance(0, FIRST_LEADERS, 95, 90, 5);
-
-    assertThat(listPreferredLeaders()).isEqualTo(FIRST_LEADERS);
   }
 
   @Test
@@ -118,7 +107,7 @@ class LoadBalancerTest {
       }
       reports.put(node.getId(), report.build());
     }
-    balancer.balance(map, reports, slowNodeIds, tick);
+    balancer.balance(map, reports, tick);
   }
 
   private List<Integer> listPreferredLeaders() {

@@ -114,7 +114,7 @@ class PlacementPlannerTest {
     found(3, 6, _ -> "");
     addNodes(2, _ -> "");
 
-    new PlacementPlanner(map, Set.of(1, 2, 3, 4, 5), _ -> false).plan(_ -> true);
+    new PlacementPlanner(map, Set.of(1, 2, 3, 4, 5), _ -> false).plan(true);
 
     assertThat(map.getShardsList())
         .anyMatch(ClusterMaps::isMoving)
@@ -291,7 +291,7 @@ class PlacementPlannerTest {
     for (int round = 0; !map.build().equals(previous); round++) {
       assertThat(round).isLessThan(100);
       previous = map.build();
-      new PlacementPlanner(map, responsiveNodeIds, warmingNodeIds::contains).plan(_ -> true);
+      new PlacementPlanner(map, responsiveNodeIds, warmingNodeIds::contains).plan(true);
       Map<Integer, Long> incomingCounts = countByNode(PlacementPlannerTest::listLearners);
       assertThat(incomingCounts.values())
           .allMatch(count -> count <= PlacementPlanner.MAX_INCOMING_MOVE_COUNT);

@@ -189,42 +189,6 @@ class ScalingScriptTest extends ScriptedTestBase {
     }
   }
 
-  @Test
-  void slowNodeLeadsNothingUntilItHasBeenFastForTenMinutes() {
-    simulation.getNode(2).getProcess().setWakeUpMicros(300);
-    simulation.runFor(45_000);
-    assertThat(listLeaderNodeIds()).containsOnly(1, 3);
-
-    simulation.getNode(2).getProcess().setWakeUpMicros(0);
-    simulation.runFor(300_000);
-    assertThat(listLeaderNodeIds()).containsOnly(1, 3);
-
-    simulation.runFor(360_000);
-    assertThat(listLeaderNodeIds()).containsOnly(1, 2, 3);
-  }
-
-  @Test
-  void keepsTheLeadersIfANodeIsSlowOnlyBrieflyOrSlightlyOrTheOthersAreBusy() {
-    simulation.runFor(60_000);
-    simulation.getNode(2).getProcess().setWakeUpMicros(300);
-    simulation.runFor(25_000);
-    simulation.getNode(2).getProcess().setWakeUpMicros(150);
-    simulation.runFor(60_000);
-    assertThat(listLeaderNodeIds()).containsOnly(1, 2, 3);
-
-    simulation.getNodes().forEach(node -> node.setCpuLoad(0.8));
-    simulation.getNode(2).getProcess().setWakeUpMicros(300);
-    simulation.runFor(60_000);
-    assertThat(listLeaderNodeIds()).containsOnly(1, 2, 3);
-  }
-
-  private List<Integer> listLeaderNodeIds() {
-    return cluster.getReplicas().stream()
-        .filter(replica -> replica.getShardId() != 0)
-        .map(ReplicaStatus::getLeaderNodeId)
-        .toList();
-  }
-
   private void commitFor(SimulatedDevice device, long durationMillis) {
     long endMillis = simulation.getNowMillis() + durationMillis;
     while (simulation.getNowMillis() < endMillis) {
