@@ -59,15 +59,37 @@ final class Erasures {
                         && !sent.getOperations(index).equals(redacted.getOperations(index)));
   }
 
-  /** Reports each erased operation of a commit whose field no erasure names. */
+  /** Reports each erased operation of a commit that no erasure explains. */
   void checkErasedOperations(TransactionEntry entry, Transaction transaction, Findings findings) {
     for (Operation operation : transaction.getOperationsList()) {
       if (operation.getIsErased()
-          && erasures.stream().noneMatch(erasure -> erasure.hasErased(operation))) {
+          && listApplicable(entry).stream().noneMatch(erasure -> erasure.hasErased(operation))) {
         findings.report(
-            Promise.EXACTLY_ONCE, entry + " has an erased operation on a field without an erasure");
+            Promise.EXACTLY_ONCE, entry + " has an erased operation that no erasure explains");
       }
     }
+  }
+
+  /** Returns the content of {@code attempt} as its {@code retry} can have found it. */
+  Transaction redactAttempt(Transaction attempt, TransactionEntry retry) {
+    return redactContent(attempt, listApplicable(retry));
+  }
+
+  /**
+   * Returns the erasures that precede the verdict of {@code entry}, and that not all shards knew at
+   * the base of its first attempt.
+   */
+  private List<ModelErasure> listApplicable(TransactionEntry entry) {
+    if (erasures.isEmpty()) {
+      return List.of();
+    }
+    long base = entry.getFirstAttempt().decodeContent().getBase();
+    return erasures.stream()
+        .filter(erasure -> erasure.event().getTimestamp() < entry.getTimestamp())
+        .filter(
+            erasure ->
+                base < Math.max(erasure.event().getTimestamp(), erasure.event().getThrough()))
+        .toList();
   }
 
   /** Returns whether {@code sent} differs from the content of {@code entry} only by erasures. */
@@ -144,9 +166,12 @@ final class Erasures {
     return result;
   }
 
-  /** Returns {@code transaction} without its metadata, and redacted by all erasures. */
-  Transaction normalizeContent(Transaction transaction) {
-    Transaction result = transaction.toBuilder().clearMetadata().build();
+  private Transaction normalizeContent(Transaction transaction) {
+    return redactContent(transaction.toBuilder().clearMetadata().build(), erasures);
+  }
+
+  private static Transaction redactContent(Transaction transaction, List<ModelErasure> erasures) {
+    Transaction result = transaction;
     for (ModelErasure erasure : erasures) {
       result = erasure.redactTransaction(result);
     }

@@ -34,7 +34,7 @@ final class RetryChecker {
             .toList();
     if (!replayed.isEmpty()
         && history.listAttempts(transaction.getFirstAttempt()).stream()
-            .noneMatch(attempt -> !attempt.equals(entry) && hasInOrder(attempt, replayed))) {
+            .noneMatch(attempt -> !attempt.equals(entry) && hasInOrder(attempt, entry, replayed))) {
       findings.report(
           Promise.EXACTLY_ONCE,
           entry + " replays operations that no other attempt of its work has");
@@ -42,9 +42,10 @@ final class RetryChecker {
   }
 
   /** A retry can be redacted although its attempt was decided before the erasure. */
-  private boolean hasInOrder(TransactionEntry attempt, List<Message> patterns) {
+  private boolean hasInOrder(
+      TransactionEntry attempt, TransactionEntry retry, List<Message> patterns) {
     Transaction content = attempt.decodeContent();
-    Transaction redacted = history.getErasures().normalizeContent(content);
+    Transaction redacted = history.getErasures().redactAttempt(content, retry);
     int matchCount = 0;
     for (int index = 0;
         index < content.getOperationsCount() && matchCount < patterns.size();

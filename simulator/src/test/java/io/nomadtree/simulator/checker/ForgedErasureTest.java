@@ -18,9 +18,12 @@ import static io.nomadtree.simulator.checker.Scenario.createNode;
 
 import com.google.protobuf.ByteString;
 import io.nomadtree.protocol.Field;
+import io.nomadtree.protocol.Operation;
 import io.nomadtree.protocol.ReadRequest;
 import io.nomadtree.protocol.VerdictBatch;
 import io.nomadtree.simulator.checker.Scenario.Upload;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -204,6 +207,56 @@ class ForgedErasureTest {
     rep.commit(Operations.add(ACME, field, 0).toBuilder().setIsErased(true).build());
 
     scenario.assertJudged(field.equals("phone"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"earlier", "late", "new"})
+  void acceptsAnErasedOperationOnlyInLateWork(String age) {
+    if (!age.equals("earlier")) {
+      erasePhone();
+    }
+    if (age.equals("new")) {
+      rep.advanceBase();
+    }
+
+    rep.commit(Operations.add(ACME, "phone", 0).toBuilder().setIsErased(true).build());
+
+    if (age.equals("earlier")) {
+      erasePhone();
+    }
+    scenario.assertJudged(age.equals("late"));
+  }
+
+  /** The replayed fallback loses its value, and no {@code is_erased} shows that. */
+  @ParameterizedTest
+  @ValueSource(strings = {"earlier", "late", "new"})
+  void acceptsARedactedReplayOnlyOfLateWork(String age) {
+    if (!age.equals("earlier")) {
+      erasePhone();
+    }
+    if (age.equals("new")) {
+      rep.advanceBase();
+    }
+    Upload refused = scenario.refuseAfter(office, rep, createSale("3"));
+    rep.advanceBase();
+    Operation resolve = Operations.resolve(refused.transaction.getId());
+    Operation replay = createSale(null).toBuilder().setIsReplayed(true).build();
+
+    rep.send(rep.saveRetry(refused, List.of(resolve, replay))).commit();
+
+    if (age.equals("earlier")) {
+      erasePhone();
+    }
+    if (age.equals("late")) {
+      scenario.assertJudged(true);
+    } else {
+      scenario.assertViolates(Promise.EXACTLY_ONCE, "replays operations");
+    }
+  }
+
+  private static Operation createSale(@Nullable String fallbackPhone) {
+    return Operations.addFallback(
+        Operations.addWithin(ACME, "stock", -1, "0", ""), set(ACME, "phone", fallbackPhone));
   }
 
   @CartesianTest
