@@ -11,7 +11,7 @@
 
   <properties>
     <!-- Most nodes live for seconds, so the optimizing compiler and many threads only cost time. -->
-    <nomadtree.nodeJvmOptions>-Xms128m,-XX:TieredStopAtLevel=1,-XX:ActiveProcessorCount=4,-Dnomadtree.archiveTimeoutMillis=20000</nomadtree.nodeJvmOptions>
+    <nomadtree.nodeJvmOptions>-Xms128m,-XX:TieredStopAtLevel=1,-XX:ActiveProcessorCount=4,-Dnomadtree.archiveTimeoutMillis=20000,-Dnomadtree.pageTimeoutMillis=20000</nomadtree.nodeJvmOptions>
   </properties>
 
   <dependencies>

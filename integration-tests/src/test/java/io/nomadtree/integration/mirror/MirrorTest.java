@@ -194,6 +194,9 @@ class MirrorTest {
         () -> {
           sendSignal("CONT", paused);
           sendSignal("STOP", paused);
+          // The other threads run until the main thread has been scheduled and takes the signal.
+          Path status = Path.of("/proc/%d/status".formatted(paused.pid()));
+          waitUntil(() -> !Files.exists(status) || Files.readString(status).contains("State:\tT"));
           return postgres
               .queryRows(
                   "SELECT state FROM pg_stat_activity WHERE application_name = 'nomadtree mirror'")

@@ -23,10 +23,10 @@ class MissingShardTest {
     LocalClusterOptions options =
         LocalClusterOptions.createDefault().withShardCount(3).withReplicaCount(1);
     try (LocalCluster cluster = LocalCluster.start(directory, options)) {
-      ApiCaller admin =
-          new ApiCaller(cluster.getUrls().getFirst(), cluster.getAdministratorToken(), "/shop")
-              .withoutResends();
-      admin.commit("{'op':'insert','parent':'/','name':'shop'}");
+      ApiCaller setupCaller =
+          new ApiCaller(cluster.getUrls().getFirst(), cluster.getAdministratorToken(), "/shop");
+      setupCaller.commit("{'op':'insert','parent':'/','name':'shop'}");
+      ApiCaller admin = setupCaller.withoutResends();
       cluster.killNode(cluster.findLeader(3));
 
       JsonNode verdict = commitOnAnotherShard(admin);

@@ -26,7 +26,6 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -39,7 +38,7 @@ final class BulkActions {
   private static final int MAX_ENTRY_COUNT = 1000;
 
   /** A page ends after this time, so that its reply precedes the timeouts of clients. */
-  private static final long MAX_PAGE_NANOS = TimeUnit.SECONDS.toNanos(10);
+  private static final long MAX_PAGE_NANOS = OfficeRuntime.getPageTimeoutNanos(10_000);
 
   private static final Result LATER_ATTEMPT = Result.ofProblem(Trials.LATER_ATTEMPT_MESSAGE);
 

@@ -25,7 +25,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
@@ -48,7 +47,7 @@ record EventFormatter(
    * Three stages can call the shards for single events. One that takes longer ends the page early,
    * so a consumer advances with each request, however slow the calls are.
    */
-  private static final long MAX_STAGE_NANOS = TimeUnit.SECONDS.toNanos(5);
+  private static final long MAX_STAGE_NANOS = OfficeRuntime.getPageTimeoutNanos(5000);
 
   /** {@code effects} is empty for a failure, and if the source has plain operations. */
   private record Entry(EventSource source, List<Effect> effects) {}

@@ -3,6 +3,7 @@ package io.nomadtree.server.office;
 import java.security.SecureRandom;
 import java.util.Random;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
@@ -27,5 +28,14 @@ public record OfficeRuntime(
         new SecureRandom(),
         System::nanoTime,
         () -> hasSyncBacklog.getAsBoolean() ? 1 : halfCoreCount);
+  }
+
+  /**
+   * Returns the time after which a page ends early. The tests raise it for their nodes, which can
+   * stall for seconds.
+   */
+  static long getPageTimeoutNanos(long defaultMillis) {
+    return TimeUnit.MILLISECONDS.toNanos(
+        Long.getLong("nomadtree.pageTimeoutMillis", defaultMillis));
   }
 }

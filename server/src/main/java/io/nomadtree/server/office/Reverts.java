@@ -28,7 +28,6 @@ import io.nomadtree.server.rpc.ClusterVersion;
 import io.nomadtree.server.rpc.Futures;
 import io.nomadtree.server.rules.RuleParser;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -46,7 +45,7 @@ final class Reverts {
   private static final int MAX_PAGE_BYTES = 4 << 20;
 
   /** A page ends after this time, so that its reply precedes the timeouts of clients. */
-  private static final long MAX_PAGE_NANOS = TimeUnit.SECONDS.toNanos(10);
+  private static final long MAX_PAGE_NANOS = OfficeRuntime.getPageTimeoutNanos(10_000);
 
   /** A commit between the plan and its upload refuses it, and the next plan spares that one. */
   private static final int MAX_ATTEMPT_COUNT = 5;

@@ -20,9 +20,10 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
-@Timeout(60)
+@Timeout(120)
 class RequestDeadlineTest {
-  private static final long SHORT_TIMEOUT_MILLIS = 3000;
+  /** The request must reach its handler within it, also if the process stalls. */
+  private static final long SHORT_TIMEOUT_MILLIS = 15_000;
 
   private final CompletableFuture<Void> handlerStart = new CompletableFuture<>();
   private final CompletableFuture<String> handlerEnd = new CompletableFuture<>();
@@ -54,7 +55,7 @@ class RequestDeadlineTest {
 
     assertThat(response.statusCode()).isEqualTo(503);
     assertThat(Json.parse(response.body()).get("message").asText())
-        .startsWith("GET /v1/feed has made no progress for 3000 ms");
+        .startsWith("GET /v1/feed has made no progress for 15000 ms");
     assertThat(handlerEnd.get()).contains("no progress");
   }
 
