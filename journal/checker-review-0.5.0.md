@@ -43,10 +43,39 @@ The checker accepted 4 of these 19 kinds, and now reports each. They are in `For
 ## One change accepts more
 
 The checker had also rejected the correct outcome of the last forgery. It now redacts that retry, and lets it replay the redacted form of its first attempt.
-The contract has said so since `bbaf0f45`: "So is a retry of such work". The reviewer wrote this change, and no other model has reviewed it.
+The contract has said so since `bbaf0f45`: "So is a retry of such work". The reviewer wrote this change (`1a50c9b3`), so a second model has forged histories against it.
+
+| Forgery | Before | Now |
+|---|---|---|
+| An operation commits as erased before the erasure of its field | Accepted | Reported |
+| It commits as erased, although its base follows the erasure | Accepted | Reported |
+| A retry drops a fallback's value before the erasure of that field | Accepted | Reported |
+| A retry drops it, although the first attempt's base follows the erasure | Accepted | Reported |
+
+Each is a lost write. The checker had let any erasure of the field excuse it. An erasure now counts only if it precedes the verdict, and if not all shards knew it at the base of the first attempt.
+The four are in `ForgedErasureTest`. The simulation's tests that record erasures pass with their usual seeds; no fresh seeds were run. No later commit had changed the checker.
 
 ## Gaps that remain
 
 - A retry that writes an erased value only by consent looks like one whose author had the redacted copy and entered the value again. A history does not record which copy the author had, so the checker takes the value for a new one.
 - The checker does not derive the `set` to null that replaces an erased write before an upgrade is finalized.
 - A name that forwarding finds without a holder is no lookup. Such work waits for its guard in any case.
+
+## Replaced tests
+
+The second model had written none of these changes. It judged them by reading, unless the row names a run.
+
+| Change | Judgment |
+|---|---|
+| The tests' nodes wait 20 s for the archive (`719677ed`) | No assertion has changed. The process tests would miss an archive that needs 5 to 20 s. `ArchiveGateScriptTest` requires a reply within 100 ms and the timeout at 5 s, in virtual time |
+| `ApiCaller` resends a 503 (`aed69808`) | **Less strict**, and kept. It hides a needless 503 that ends within 30 s. Too many of the server's messages can follow a stall for a list of allowed ones. No class that resends expects that status |
+| `losses.patch`, the revoked device | As strict under the new contract. It adds the refusal of the retry, and keeps the final download |
+| `losses.patch`, the damaged content | As strict. `--accept-loss` only lets the script reach its unchanged assertion |
+| `history.patch` and `LockFairnessScriptTest` | As strict. The added guard always passes, and keeps the orders taking turns. The script was not run |
+| `RevertScenario` | Its amendments now use `add` in two of three cases, which changes a seeded workload. The former workload also passes its 16 seeds (run), so the change hides no failure |
+| `SharedPageScriptTest` | The same assertion. It no longer draws large pages, with which the assertion was false |
+| `SourceCacheTest` | The tests of neighbor pages went with their code. The page cache's rule against outdated pages is now tested in `ColdSourcesScriptTest` |
+| `InboxRetryTest`, `MirrorTest`, `query.test.ts`, `DirectoryObjectStoreTest` | As strict. Each follows a documented change, and keeps its assertions or expects the new exact value |
+| `CutLinkScriptTest`, `TreeStoreTest` | Stricter: two tests are no longer expected to fail |
+
+That model's own changes to tests are in [Tests that a stall can fail](bugs/tests-depend-on-stalls.md). No other model has reviewed them.
