@@ -13,5 +13,5 @@ The same review found that no pattern of `run-tests` matched the package `io.nom
 
 **Left as they are.** `MissingShardTest` still fails if a healthy node stalls for 2.5 s after the fault, because that shard then counts as missing too. So can the few requests that bypass `ApiCaller`'s resends to check a status.
 
-**Not at risk, by reading.** The rule for slow machines compares only nodes of different hosts, and the tests' nodes share one. Leases on partitions need six nodes, and we found no process test with that many.
+**Not at risk, by reading.** Leases on partitions need six nodes, and we found no process test with that many.
 An upload of an attachment is `UNAVAILABLE` until its home shard has read the archive's header, but the SDKs and the commands resend it, and the shared cluster's first commit has waited for the archive.
