@@ -28,9 +28,9 @@ final class HashChecks {
    */
   OptionalInt awaitCheck(UploadName name, int size, Supplier<Integer> check, Executor executor) {
     CompletableFuture<Integer> started = new CompletableFuture<>();
-    CompletableFuture<Integer> running = checks.computeIfAbsent(name, _ -> started);
-    if (running.equals(started)) {
-      var _ = started.completeAsync(() -> runCheck(name, size, check, started), executor);
+    CompletableFuture<Integer> running = checks.putIfAbsent(name, started);
+    if (running == null) {
+      running = started.completeAsync(() -> runCheck(name, size, check, started), executor);
     }
     boolean hasEnded =
         running
