@@ -37,7 +37,10 @@ public final class ArchiveRestore {
     RestorePlanner planner = new RestorePlanner(reader);
     warnOfOtherSuccessor(reader, planner, /* ownEpoch= */ 0);
     return planner.createPlan(
-        request, planner.selectCut(request.target()), new BasePages(reader, null));
+        request,
+        planner.selectCut(request.target()),
+        Optional.empty(),
+        new BasePages(reader, null));
   }
 
   /** Returns a phrase for the archived verdicts above the cut of {@code plan}, if it has any. */
@@ -63,7 +66,7 @@ public final class ArchiveRestore {
     RestorePlanner planner = new RestorePlanner(reader);
     loader.requireClusterVersion(planner.getClusterVersion());
     warnOfOtherSuccessor(reader, planner, epoch);
-    return planner.createPlan(request, selectCut(planner, begun), pages);
+    return planner.createPlan(request, selectCut(planner, begun), findBegunBase(begun), pages);
   }
 
   /**
@@ -90,7 +93,7 @@ public final class ArchiveRestore {
     Cut cut = selectCut(planner, begun);
     return cut.equals(checked.cut())
         ? planner.completePlan(request, checked.base(), checked.logs())
-        : planner.createPlan(request, cut, pages);
+        : planner.createPlan(request, cut, findBegunBase(begun), pages);
   }
 
   /** Loads all but the tail. The cluster serves nothing yet. */
@@ -135,6 +138,14 @@ public final class ArchiveRestore {
           ErrorCode.MALFORMED, "the cluster is a standby; finish it with 'cluster promote'");
     }
     return begun;
+  }
+
+  /** A base for the first run's cut can have reached the archive only after that run. */
+  private static Optional<Long> findBegunBase(Optional<Epochs> begun) {
+    return begun
+        .map(Epochs::getState)
+        .filter(EpochState::getIsRestoring)
+        .map(EpochState::getRestoredBase);
   }
 
   /** A second run keeps the cut of the first, although an unsealed archive has grown. */

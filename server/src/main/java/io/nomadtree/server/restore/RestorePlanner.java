@@ -79,9 +79,17 @@ final class RestorePlanner {
     return findEpoch(origin.getParentEpoch()).map(parent -> Cut.of(parent, origin.getTimestamp()));
   }
 
-  RestorePlan createPlan(RestoreRequest request, Cut cut, BasePages pages) {
+  /**
+   * {@code begunBase} is the timestamp of a base that the cluster already holds, which goes first.
+   */
+  RestorePlan createPlan(
+      RestoreRequest request, Cut cut, Optional<Long> begunBase, BasePages pages) {
+    List<Candidate> candidates = listCandidates(cut);
+    candidates.sort(
+        Comparator.comparing(
+            candidate -> !begunBase.equals(Optional.of(candidate.base.getTimestamp()))));
     DamagedObjectException baseDamage = null;
-    for (Candidate candidate : listCandidates(cut)) {
+    for (Candidate candidate : candidates) {
       try {
         pages.verifyPages(candidate.base);
       } catch (DamagedObjectException e) {

@@ -21,6 +21,7 @@ import io.nomadtree.server.restore.BackupLoader;
 import io.nomadtree.server.restore.Cut;
 import io.nomadtree.server.restore.Standby;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -67,6 +68,24 @@ final class StandbyScriptTest extends ArchiveRestoreTestBase {
     }
 
     assertEqualsSource(target, origin);
+  }
+
+  @Test
+  void keepsItsBaseWhenALaterOneForTheSameCutArrives() {
+    configureBases(Duration.ofSeconds(5), ArchiveSettings.DEFAULT_RETENTION);
+    awaitBaseThrough(commitAndArchive(reps.getFirst()).getTimestamp());
+    List<String> earlierObjects = listObjects(".*/bases/.*");
+    awaitBaseThrough(commitAndArchive(reps.getFirst()).getTimestamp());
+    Target target = createTarget();
+    List<String> laterObjects = new ArrayList<>(listObjects(".*/bases/.*"));
+    laterObjects.removeAll(earlierObjects);
+    assertThat(laterObjects).isNotEmpty();
+    laterObjects.forEach(target.store.getObjects()::remove);
+    target.operator.openStandby();
+
+    copyArchive(target);
+
+    assertEqualsSource(target, target.operator.promoteStandby());
   }
 
   @Test
