@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
  * seed.
  */
 class DeterministicSimulationTest {
-  private static final int SEED_COUNT = 300;
+  private static final int SEED_COUNT = 450;
   private static final int CONFLICT_SEED_COUNT = 300;
   private static final int STORM_SEED_COUNT = 20;
   private static final int LEASE_SEED_COUNT = 12;
