@@ -3,6 +3,8 @@
 [Performance](../docs/reference/performance.md) has the figures of release 0.4.0. The cost of a sync, the archive's share and the short morning sync are from `c0070489`, which five small
 fixes followed. The storm against PostgreSQL and the mirror's lag are from `1d7758dc`, which has the first three: a leak of stored totals, a delete's report, and a reverted change to compaction.
 
+The storms with 300 GB and the runs on 3, 48 and 100 servers are from [`88b2c750`](three-runs-at-full-size.md#what-ran), and the former build beside them is `c0070489`.
+
 [The figures of earlier builds](earlier-figures.md) come from these commits.
 
 | Measurement | Commit |

@@ -94,6 +94,8 @@ and one `/v1/transact` 1,035 calls, because its reply waits for a round over all
 
 ## 48 and 100 servers
 
+Both runs were [repeated later](three-runs-at-full-size.md), with leases and preloaded prices.
+
 Two questions were still open, and one machine can answer neither: its 48 nodes starve each other.
 
 1. What share of linear does one fleet's saturated rate reach from 3 to 48 servers, once the nodes are warm, and which node limits it?

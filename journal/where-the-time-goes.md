@@ -1,5 +1,7 @@
 # Where the time goes
 
+[A later entry](three-runs-at-full-size.md) has the tables after the leases on shared partitions.
+
 ## Questions for separate machines
 
 The main job had never run at full size, because no one machine here holds three replicas of 300 GB.
