@@ -42,3 +42,6 @@ Whole queries and browsers were not measured.
 ## Test
 
 `SqliteReplicaTest` and `damaged-keys.test.ts` change five bits of each stored ID and name in turn, and require each read to be right or to fail.
+
+**A regression of the fix.** In Java, the check of an absent ID also failed if only a neighbor's value was damaged, so a save could fail beside a damaged node.
+`DamagedStoreTest` showed it once, since its IDs are random. The index now confirms the keys of such a neighbor, as in TypeScript. `SqliteReplicaTest` has the case.

@@ -29,7 +29,9 @@ final class SqliteReplica implements ReplicaWriter {
       "SELECT EXISTS (SELECT 1 FROM nodes WHERE id = entries.id"
           + " AND +parent = entries.parent AND +name = entries.name) FROM ";
   private static final String ID_NEIGHBORS =
-      "SELECT * FROM " + formatNeighbors("node, id, parent, name", "id", "?1");
+      "SELECT *, EXISTS (SELECT 1 FROM nodes INDEXED BY nodes_by_parent"
+          + " WHERE parent = entries.parent AND name = entries.name AND id = entries.id) FROM "
+          + formatNeighbors("node, id, parent, name", "id", "?1");
   private static final String PARENT_NEIGHBORS =
       SELECT_HAS_ROW + formatNeighbors("id, parent, name", "parent", "?1");
   private static final String NAME_NEIGHBORS =
@@ -72,7 +74,7 @@ final class SqliteReplica implements ReplicaWriter {
             row -> checkNode(parseNode(row), found -> found.getId().equals(id.toBytes())),
             key);
     if (node == null) {
-      database.query(ID_NEIGHBORS, row -> checkEntry(hasMatchingKeys(row)), key, 0);
+      database.query(ID_NEIGHBORS, row -> checkEntry(hasIntactKeys(row)), key, 0);
     }
     return node;
   }
@@ -183,6 +185,15 @@ final class SqliteReplica implements ReplicaWriter {
 
   private static Node parseNode(ResultSet row) throws SQLException, IOException {
     return Node.parseFrom(Checksums.decodeValue(Checksums.NO_KEY, row.getBytes(1)));
+  }
+
+  /** A damaged value hides no other node, so the index then confirms the keys. */
+  private static boolean hasIntactKeys(ResultSet row) throws SQLException {
+    try {
+      return hasMatchingKeys(row);
+    } catch (IOException e) {
+      return row.getBoolean(5);
+    }
   }
 
   private static boolean hasMatchingKeys(ResultSet row) throws SQLException, IOException {

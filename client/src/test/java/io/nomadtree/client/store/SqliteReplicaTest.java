@@ -56,6 +56,20 @@ final class SqliteReplicaTest {
     assertThat(failedReadCount).isPositive();
   }
 
+  @Test
+  void findsAnIdAbsentBesideANodeWhoseValueIsDamaged(@TempDir Path directory) {
+    try (SqliteDatabase database = SqliteDatabase.createUnlogged(directory.resolve("replica"))) {
+      SqliteReplica replica = new SqliteReplica(database);
+      replica.createTable();
+      replica.putNodes(List.of(createNode(0)));
+      database.update("UPDATE nodes SET node = substr(node, 1, length(node) - 1)");
+
+      checkRead(() -> replica.findNode(createId(0)), createNode(0));
+      assertThat(failedReadCount).isOne();
+      assertThat(replica.findNode(createId(1))).isNull();
+    }
+  }
+
   private void checkReads(Path file, List<Node> nodes) {
     try (SqliteDatabase database = SqliteDatabase.createUnlogged(file)) {
       SqliteReplica replica = new SqliteReplica(database);
