@@ -88,6 +88,7 @@ the [manual](../README.md#documentation) describes today's. [bugs/](bugs) has th
 - [Moving leaderships off a slow machine](slow-nodes.md)
 - [Reading the latest state of a long history](field-catalog.md)
 - [Why the storm's ratio to PostgreSQL fell](storm-regression.md)
+- [Three runs at full size, after the leases](three-runs-at-full-size.md)
 - [Which commits a download waits for](read-gate.md)
 - [Why the scans of one partition queued for seconds](scan-queues.md)
 - [Scopes that are named by a digest](named-scopes.md)
