@@ -107,7 +107,7 @@ The root's shard served 10,686 scans and the price list's 60,899, instead of one
 and at the root 440 requests a second for the archive's rounds. Both grow with the cluster, not with the syncs.
 
 The audit **passed**, for the first time at this size: the lowest stock was 0, all 2,112 failed orders were in the inbox, and the list of territories was complete.
-The check has not finished yet.
+So did the check: 0 violations in 23,487,437 commits, 145,487 refusals, 863,386 replicas and 404,798 reads. The audit took 656 s, and the check 986 s.
 
 ### The load overwhelmed one shard
 
