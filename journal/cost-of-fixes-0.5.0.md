@@ -53,10 +53,10 @@ Release 0.3.0 and PostgreSQL did not run, so this does not show that the regress
 ## Features
 
 `taskset -c 0-11 bench/time-features 1000 50000`, on new JVMs. The median of the 96 ratios is 0.94. The ranges do not overlap in 16 rows: 12 are faster, and 4 slower.
-With three runs a side, chance alone separates about 5 rows in each direction, so small differences there show nothing.
+With three runs a side, chance alone separates about 5 rows in each direction, so a small difference in one row shows nothing.
 
 - **Faster:** the upload of a large delete, the JSON delete, the long history and the command's start, which were [repaired](slower-features.md).
-- **Slower:** the local commit of a delete of 50,000 nodes, by 43% or 350 ms. Its upload is 1,040 ms faster. The other three rows lose 3 to 12 ms, each at only one of the two sizes.
+- **Slower:** the local commit of a delete of 50,000 nodes, by 43% or 350 ms, which [a second comparison](#the-local-commit-of-a-large-delete) did not confirm. Its upload is 1,040 ms faster. The other three rows lose 3 to 12 ms, each at only one of the two sizes.
 
 The table has every run, in ms. The last column marks the rows whose ranges do not overlap.
 
@@ -158,3 +158,20 @@ The table has every run, in ms. The last column marks the rows whose ranges do n
 | restart a killed node until it votes | 153,000 | 1867, 2181, 1847 | 2272, 2121, 1944 | 1.14 | |
 | stop the cluster | 153,000 | 935, 1025, 1015 | 990, 986, 967 | 0.97 | |
 | restart the cluster | 153,000 | 2539, 2677, 2586 | 2640, 2572, 2447 | 0.99 | |
+
+### The local commit of a large delete
+
+The same command ran again, with the flight recorder and a log of collections in the devices' JVM. Only the row of 50,000 nodes was kept.
+
+| | 224fa856, release 0.4.0 | 45292849 |
+|---|---|---|
+| ms | 766, 1,307, 946 | 1,527, 1,014, 953 |
+| Of that, pauses for collections | 7, 14, 8 | 8, 7, 7 |
+| Samples in `Observations.observe`, of all in the row | 21/21, 39/39, 33/33 | 32/32, 24/24, 19/20 |
+| Of those, in `DiscardedFacts.computeHash` | 11, 18, at most 10 | 15, 13, 10 |
+| Seconds that the cores waited for the host, over the whole run | 7, 48, 0 | 7, 4, 0 |
+
+The median is 7% higher and within the release's range, so **the loss is not confirmed**. It is not excluded either: the later commit was slower in five of the six pairs of both comparisons, and this host was contended in four runs.
+Both commits spend the row in listing and hashing the subtree. The samples are too few to show a smaller difference. The only change in `observe` for a delete is the lookup of one node's coverage.
+
+**Wrong guess:** that a collection had moved into the row.
