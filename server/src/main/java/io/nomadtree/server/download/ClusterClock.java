@@ -11,6 +11,7 @@ import io.nomadtree.server.rpc.Futures;
 import io.nomadtree.server.rpc.ShardMap;
 import io.nomadtree.server.rpc.ShardRouter;
 import io.nomadtree.server.runtime.Environment;
+import io.nomadtree.server.runtime.Scheduler.Timer;
 import io.nomadtree.server.shard.Epochs;
 import io.nomadtree.server.time.ClusterTime;
 import java.util.Collections;
@@ -33,18 +34,21 @@ import org.jspecify.annotations.Nullable;
  * shard has logged a commit or ceiling at or above it.
  */
 public final class ClusterClock {
-  /** The probes of one shard, or of all. Callers that arrive during a probe share the next one. */
-  private static final class Prober {
-    private final Supplier<CompletableFuture<Long>> sender;
-    private boolean isRunning;
-    private @Nullable CompletableFuture<Long> next;
+  /** How long a read waits for a shard that it does not need. */
+  private static final long OPTIONAL_PROBE_TIMEOUT_MILLIS = 1000;
 
-    Prober(Supplier<CompletableFuture<Long>> sender) {
+  /** The probes of one shard, or of all. Callers that arrive during a probe share the next one. */
+  private static final class Prober<T> {
+    private final Supplier<CompletableFuture<T>> sender;
+    private boolean isRunning;
+    private @Nullable CompletableFuture<T> next;
+
+    Prober(Supplier<CompletableFuture<T>> sender) {
       this.sender = sender;
     }
 
-    CompletableFuture<Long> probe() {
-      CompletableFuture<Long> result;
+    CompletableFuture<T> probe() {
+      CompletableFuture<T> result;
       boolean wasRunning;
       synchronized (this) {
         next = next == null ? new CompletableFuture<>() : next;
@@ -59,7 +63,7 @@ public final class ClusterClock {
     }
 
     private void startNext() {
-      CompletableFuture<Long> result;
+      CompletableFuture<T> result;
       synchronized (this) {
         result = next;
         next = null;
@@ -69,9 +73,9 @@ public final class ClusterClock {
         Futures.onComplete(
             sender.get(),
             Runnable::run,
-            timestamp -> {
+            answer -> {
               startNext();
-              result.complete(timestamp);
+              result.complete(answer);
             },
             error -> {
               startNext();
@@ -86,8 +90,9 @@ public final class ClusterClock {
   private final ClusterTime time;
   private final EpochCache epochCache;
   private final LostHistory lostHistory;
-  private final Map<Integer, Prober> probers = new ConcurrentHashMap<>();
-  private final Prober clusterProber = new Prober(() -> sendProbes(ShardMap::shards));
+  private final Map<Integer, Prober<Long>> probers = new ConcurrentHashMap<>();
+  private final Prober<Long> clusterProber = new Prober<>(() -> sendProbes(ShardMap::shards));
+  private final Prober<Boolean> optionalProber = new Prober<>(this::sendOptionalProbes);
   private final Set<Integer> distantShardIds = ConcurrentHashMap.newKeySet();
   private final AtomicLong highestObserved = new AtomicLong();
 
@@ -172,12 +177,12 @@ public final class ClusterClock {
     return getProber(shardId).probe();
   }
 
-  private Prober getProber(int shardId) {
-    Prober prober = probers.get(shardId);
+  private Prober<Long> getProber(int shardId) {
+    Prober<Long> prober = probers.get(shardId);
     return prober != null
         ? prober
         : probers.computeIfAbsent(
-            shardId, _ -> new Prober(() -> sendProbes(map -> List.of(map.getShard(shardId)))));
+            shardId, _ -> new Prober<>(() -> sendProbes(map -> List.of(map.getShard(shardId)))));
   }
 
   private CompletableFuture<Long> sendProbes(
@@ -195,6 +200,22 @@ public final class ClusterClock {
         .thenApply(Collections::max);
   }
 
+  private CompletableFuture<Boolean> sendOptionalProbes() {
+    CompletableFuture<Boolean> isComplete = new CompletableFuture<>();
+    Timer timer =
+        router
+            .getScheduler()
+            .schedule(() -> isComplete.complete(false), OPTIONAL_PROBE_TIMEOUT_MILLIS);
+    var _ =
+        sendProbes(ShardMap::shards)
+            .whenComplete(
+                (_, error) -> {
+                  timer.cancel();
+                  isComplete.complete(error == null);
+                });
+    return isComplete;
+  }
+
   private long observeProbe(ShardResponse response) {
     observe(Math.max(response.getTimestamp(), response.getLogicalClock()));
     return response.getTimestamp();
@@ -203,6 +224,14 @@ public final class ClusterClock {
   /** As {@link #probe}, for all shards. */
   public CompletableFuture<Long> probeAll() {
     return clusterProber.probe().thenApply(timestamp -> Math.max(1, timestamp));
+  }
+
+  /**
+   * Makes {@link #getKnownPast} cover the acknowledged commits of each shard that answers in time.
+   * Completes with whether all have answered, and never fails.
+   */
+  public CompletableFuture<Boolean> probeAvailable() {
+    return optionalProber.probe();
   }
 
   /**

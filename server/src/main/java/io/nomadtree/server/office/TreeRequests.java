@@ -31,6 +31,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** The requests for a snapshot of a subtree, and for the history of a node. */
@@ -47,11 +48,29 @@ final class TreeRequests {
 
   static ObjectNode readTree(ClusterAccess cluster, Arguments request) {
     ReadRequest read = NodeJson.parseReadRequest(request).build();
-    return read.getCoversOnlyResult()
-        ? cluster.readLatest(
-            (observed, attempt) ->
-                readAllPages(observed, read.toBuilder().setTimestamp(attempt.getTimestamp())))
-        : readAllPages(cluster, read.toBuilder());
+    if (!read.getCoversOnlyResult()) {
+      return readAllPages(cluster, read.toBuilder());
+    }
+    return readCoveringAllShards(
+        cluster,
+        request,
+        () ->
+            cluster.readLatest(
+                (observed, attempt) ->
+                    readAllPages(observed, read.toBuilder().setTimestamp(attempt.getTimestamp()))));
+  }
+
+  /**
+   * Runs {@code latestRead}, a {@link LatestRead} whose timestamp the client can use for other
+   * nodes. The reply says so if that timestamp can lack an acknowledged commit of another shard.
+   */
+  private static ObjectNode readCoveringAllShards(
+      ClusterAccess cluster, Arguments request, Supplier<ObjectNode> latestRead) {
+    boolean coversAllShards =
+        !request.getFlag("partial")
+            && ClusterAccess.await(cluster.reads().clock().probeAvailable());
+    ObjectNode reply = latestRead.get();
+    return coversAllShards ? reply : reply.put("isPartial", true);
   }
 
   private static ObjectNode readAllPages(ClusterAccess cluster, ReadRequest.Builder read) {
@@ -81,8 +100,14 @@ final class TreeRequests {
 
   static ObjectNode readNodes(ClusterAccess cluster, Arguments request) {
     int maxCount = request.getLimit(DEFAULT_PAGE_NODE_COUNT, MAX_TREE_NODE_COUNT);
-    ReadResponse page =
-        readPage(cluster, NodeJson.parseReadRequest(request).setMaxNodeCount(maxCount));
+    ReadRequest.Builder read = NodeJson.parseReadRequest(request).setMaxNodeCount(maxCount);
+    return read.getCoversOnlyResult()
+        ? readCoveringAllShards(cluster, request, () -> readFormattedPage(cluster, read))
+        : readFormattedPage(cluster, read);
+  }
+
+  private static ObjectNode readFormattedPage(ClusterAccess cluster, ReadRequest.Builder read) {
+    ReadResponse page = readPage(cluster, read);
     ReplyMemory memory = new ReplyMemory(cluster);
     page.getNodesList().forEach(memory::addNode);
     memory.reserveHeap(0);

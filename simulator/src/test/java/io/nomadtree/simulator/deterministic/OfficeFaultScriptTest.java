@@ -4,6 +4,7 @@ import static io.nomadtree.simulator.deterministic.SimulatedCluster.OPERATOR;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.nomadtree.core.Timestamps;
 import io.nomadtree.protocol.FindTransactionsRequest;
 import io.nomadtree.protocol.FindTransactionsResponse;
@@ -20,6 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Reads, listings, the feed and live updates with a dead shard, a fast clock or lost notices. */
@@ -44,6 +46,42 @@ class OfficeFaultScriptTest extends ShardedTestBase {
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 4})
   void readHasACommitWhoseTimestampIsAheadOfTheClocks(int nodeId) {
+    long commitTimestamp = commitAheadOfTheClocks();
+
+    ReadResponse response = readAccount(nodeId);
+
+    assertThat(response.getNodes(0).getFieldsCount()).isOne();
+    assertThat(response.getTimestamp()).isGreaterThanOrEqualTo(commitTimestamp);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"tree,1", "tree,2", "tree,4", "nodes,1", "nodes,2", "nodes,4"})
+  void timestampOfAReadCoversAnotherShardThatIsAheadOfTheClocks(String route, int nodeId) {
+    long commitTimestamp = commitAheadOfTheClocks();
+
+    JsonNode reply = readRoot(route, nodeId, /* isPartial= */ false);
+
+    assertThat(reply.has("isPartial")).isFalse();
+    assertThat(Timestamps.parse(reply.get("timestamp").textValue()))
+        .isGreaterThanOrEqualTo(commitTimestamp);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"tree", "nodes"})
+  void readReportsATimestampThatLacksAShard(String route) {
+    assertThat(readRoot(route, 1, /* isPartial= */ true).path("isPartial").asBoolean()).isTrue();
+    cluster.setRaftFilter((_, message) -> message.getGroupId() != 7);
+
+    assertThat(readRoot(route, 1, /* isPartial= */ false).path("isPartial").asBoolean()).isTrue();
+  }
+
+  private JsonNode readRoot(String route, int nodeId, boolean isPartial) {
+    String request = "{\"node\":\"/\",\"depth\":0,\"partial\":%s}".formatted(isPartial);
+    return simulation.await(cluster.getOffice(nodeId).call("GET /v1/" + route, request), 2000);
+  }
+
+  /** Returns the timestamp of an addition on the account's shard. */
+  private long commitAheadOfTheClocks() {
     // Without clock messages, no other node learns of the shard's timestamps.
     simulation.getNetwork().dropMessages((channel, _) -> channel == Channel.CLOCK);
     long future =
@@ -54,12 +92,7 @@ class OfficeFaultScriptTest extends ShardedTestBase {
     await(getNode(3).getReadServices().router().callOwner(account.placementKey(), read));
     TransactionId id = office.getDevice().transact(tx -> tx.add(account, "total", 1)).id();
     fleet.drain(List.of(office));
-
-    ReadResponse response = readAccount(nodeId);
-
-    assertThat(response.getNodes(0).getFieldsCount()).isOne();
-    assertThat(response.getTimestamp())
-        .isGreaterThanOrEqualTo(office.getDevice().findVerdict(id).getTimestamp());
+    return office.getDevice().findVerdict(id).getTimestamp();
   }
 
   @Test
