@@ -17,7 +17,6 @@ import io.nomadtree.server.proto.UploadRequest;
 import io.nomadtree.server.rpc.ShardRouter;
 import io.nomadtree.server.rules.RuleCommits;
 import io.nomadtree.server.shard.TransactionStore;
-import io.nomadtree.server.storage.Messages;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -67,8 +66,7 @@ public final class TailUpload {
   private static CompletableFuture<Void> installRules(
       ShardRouter router, StoredChunk chunk, List<Verdict> verdicts) {
     StoredRules rules =
-        !verdicts.isEmpty()
-                && Messages.parse(GrantSet.parser(), chunk.getGrants()).getAdministrator()
+        !verdicts.isEmpty() && TransactionStore.isAdministratorUpload(chunk)
             ? RuleCommits.parseRules(chunk.getTransactions(0), verdicts.getFirst())
             : null;
     return rules == null

@@ -172,7 +172,10 @@ public final class InspectionService {
                   return response;
                 }
                 memory.addBytes(stored.getSerializedSize());
-                return response.setTransaction(TransactionStore.copyTransaction(stored));
+                return response
+                    .setTransaction(TransactionStore.copyTransaction(stored))
+                    .setIsAdministratorUpload(
+                        TransactionStore.isAdministratorUpload(transactions.getLastChunk()));
               });
       case ATTACHMENT ->
           readTransactions(

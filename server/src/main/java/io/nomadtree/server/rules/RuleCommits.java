@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.protobuf.ByteString;
 import io.nomadtree.core.Hashes;
 import io.nomadtree.core.NomadtreeException;
+import io.nomadtree.core.Resolutions;
 import io.nomadtree.core.Values;
 import io.nomadtree.protocol.CommittedOperation;
 import io.nomadtree.protocol.Metadata;
@@ -35,6 +36,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The transactions with which {@code /v1/rules/set} writes {@link RuleParser#NODE}. Until the first
  * rules exist, any writer of the root can imitate one. So each is signed with the cluster's secret.
+ * One of release 0.4.0 has no signature, and only the grants of its upload identify it.
  */
 public final class RuleCommits {
   public static final String VERSION_FIELD = "version";
@@ -88,7 +90,8 @@ public final class RuleCommits {
     }
     Transaction transaction = TransactionStore.parseTransaction(stored);
     Metadata metadata = transaction.getMetadata();
-    if (!metadata.getLabel().equals(LABEL)) {
+    // An administrator's retry of an imitation has its metadata.
+    if (!metadata.getLabel().equals(LABEL) || Resolutions.isRetry(transaction)) {
       return null;
     }
     Value version = findWrittenValue(transaction, VERSION_FIELD);

@@ -8,6 +8,7 @@ import io.nomadtree.server.proto.ShardRequest;
 import io.nomadtree.server.proto.StoredFieldVersion;
 import io.nomadtree.server.proto.StoredRules;
 import io.nomadtree.server.proto.StoredTransaction;
+import io.nomadtree.server.rpc.ClusterVersion;
 import io.nomadtree.server.rpc.Futures;
 import io.nomadtree.server.rpc.ShardRouter;
 import io.nomadtree.server.shard.Leadership;
@@ -36,6 +37,9 @@ public final class RuleInstaller {
   /** The last result of {@link #listWriters} whose rules all shards have. */
   private List<TransactionId> installedWriters = List.of();
 
+  /** A leader of release 0.4.0 reports no grants, so an upgrade repeats the check. */
+  private ClusterVersion checkedVersion = ClusterVersion.UNKNOWN;
+
   public RuleInstaller(Leadership leadership, ShardRouter router, BooleanSupplier isServing) {
     this.leadership = leadership;
     this.router = router;
@@ -55,6 +59,11 @@ public final class RuleInstaller {
     if (secret == null) {
       start();
       return;
+    }
+    ClusterVersion version = router.getClusterVersion();
+    if (!version.equals(checkedVersion)) {
+      checkedVersion = version;
+      installedWriters = List.of();
     }
     Futures.onComplete(
         leadership
@@ -102,6 +111,7 @@ public final class RuleInstaller {
               StoredTransaction stored = response.getInspection().getTransaction();
               StoredRules rules =
                   RuleCommits.isSigned(stored, secret)
+                          || response.getInspection().getIsAdministratorUpload()
                       ? RuleCommits.parseRules(stored, stored.getVerdict())
                       : null;
               return rules == null

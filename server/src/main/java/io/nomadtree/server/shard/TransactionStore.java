@@ -11,6 +11,7 @@ import io.nomadtree.protocol.Resolution;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.protocol.Verdict;
+import io.nomadtree.server.proto.GrantSet;
 import io.nomadtree.server.proto.ShardWrites;
 import io.nomadtree.server.proto.StoredChunk;
 import io.nomadtree.server.proto.StoredTransaction;
@@ -73,6 +74,11 @@ public final class TransactionStore {
 
   public static long getTimestamp(StoredChunk chunk) {
     return chunk.getTransactionsList().getLast().getVerdict().getTimestamp();
+  }
+
+  /** Returns false also if a backup or pruning has removed the grants of {@code chunk}. */
+  public static boolean isAdministratorUpload(StoredChunk chunk) {
+    return Messages.parse(GrantSet.parser(), chunk.getGrants()).getAdministrator();
   }
 
   /** Returns {@code stored} with a hash in place of its operations. */
@@ -180,6 +186,11 @@ public final class TransactionStore {
     return location.hasIndex()
         ? List.of(cachedChunk.getTransactions(location.getIndex()))
         : cachedChunk.getTransactionsList();
+  }
+
+  /** Returns the chunk of the transactions that were loaded last. */
+  public StoredChunk getLastChunk() {
+    return cachedChunk;
   }
 
   /** Returns {@code id} itself unless it is that of a retry with a verdict. */

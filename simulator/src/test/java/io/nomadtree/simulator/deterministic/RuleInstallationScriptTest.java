@@ -80,6 +80,23 @@ final class RuleInstallationScriptTest extends ArchiveRestoreTestBase {
 
   @Test
   void imitatedCommitChangesNoRule() {
+    commitUnsignedRules(GrantSet.newBuilder().addWritePaths("/"));
+
+    assertThat(call("GET /v1/rules", "{}").get("version").intValue()).isZero();
+  }
+
+  @Test
+  void shardsGetTheUnsignedRulesOfAnAdministrator() {
+    transact("{'op':'insert','parent':'/','name':'stock'}");
+
+    commitUnsignedRules(GrantSet.newBuilder().setAdministrator(true));
+
+    assertThat(call("GET /v1/rules", "{}").get("version").intValue()).isEqualTo(1);
+    assertThat(sell(5).at("/error/code").textValue()).isEqualTo("RULE_VIOLATED");
+  }
+
+  /** Commits what a node of release 0.4.0 did, but with a signature by another secret. */
+  private void commitUnsignedRules(GrantSet.Builder grantSet) {
     JsonNode ensure = transact("{'op':'ensure','parent':'/','name':'.rules'}");
     long base = Timestamps.parse(ensure.get("commitTimestamp").textValue());
     String document = RULES.formatted(0).replace('\'', '"');
@@ -92,7 +109,7 @@ final class RuleInstallationScriptTest extends ArchiveRestoreTestBase {
             .addOperations(createSet(RuleCommits.VERSION_FIELD, Values.ofDecimal(BigDecimal.ONE)))
             .addOperations(createSet(RuleCommits.DOCUMENT_FIELD, Values.ofText(document)))
             .build();
-    ByteString grants = GrantSet.newBuilder().addWritePaths("/").build().toByteString();
+    ByteString grants = grantSet.build().toByteString();
     Trial trial = Trial.newBuilder().setStoresCommit(true).build();
 
     Verdict verdict =
@@ -103,7 +120,6 @@ final class RuleInstallationScriptTest extends ArchiveRestoreTestBase {
     simulation.runFor(10_000);
 
     assertThat(verdict.getStatus()).isEqualTo(VerdictStatus.COMMITTED);
-    assertThat(call("GET /v1/rules", "{}").get("version").intValue()).isZero();
   }
 
   private static Operation.Builder createSet(String field, Value value) {
