@@ -109,8 +109,8 @@ A fold stopped below the attempt, so the warehouse's tail grew until [its orders
 | **The leader truncates the index, and then logs the finish** | Chosen. It is an ordinary update in the queue of compactions, so the log orders it after each fold and before the records |
 
 A build whose folds passed every attempt, and which delayed a third of the finishes by 700 ms, passed 400 fresh seeds each of `FoldScenario` and of the full scenario, with 4,335 truncations.
-`RandomTreeTest` passed 1,500 seeds that mix them with pruning. It also passes without the fallback that clears an index whose pruned part is cut, so no test covers that rule.
-A truncation in the middle of an erasure's rewrite of the same partition was not tested.
+`RandomTreeTest` passed 1,500 seeds that mix them with pruning.
+A truncation in the middle of an erasure's rewrite [brought back a child](bugs/truncation-during-rewrite-revives-child.md), so it now drops no final segment.
 
 ## A decision that outlives the home shard
 

@@ -16,6 +16,10 @@ import java.util.stream.IntStream;
  * One fold, or one step of pruning, of a sweep or of a verification, of a partition. It changes a
  * head, and adds the keys that go with it to an update. It writes at most one segment, which
  * replaces adjacent ones, and a field catalog. For one use.
+ *
+ * <p>A segment is <em>provisional</em> while it reaches beyond the final timestamp. It is not pruned
+ * or merged with a final one, so {@link #truncateIndex} never drops the entries of a final segment.
+ * {@link PartitionRewriter} relies on that.
  */
 final class IndexUpdater {
   /** Larger segments are merged once this many have similar sizes. */
@@ -60,26 +64,28 @@ final class IndexUpdater {
     storedCatalog = head.getFieldCatalog();
   }
 
-  /** Moves the first records of the tail, up to {@code finalThrough}, into a segment. */
-  void fold(long finalThrough) {
+  /** Moves the first records of the tail, up to {@code limit}, into a segment. */
+  void fold(long limit, long finalThrough) {
     try (var cursor = new RecordCursor(cache.store, placementKey, head.getIndexedThrough())) {
       List<EncodedWrite> records =
-          takeCommits(cursor, finalThrough, RecordCursor.limitBytes(limits.getStepBytes()));
+          takeCommits(cursor, limit, RecordCursor.limitBytes(limits.getStepBytes()));
       if (!records.isEmpty()) {
         foldRecords(records, records.getLast().getTimestamp(), cursor);
-        mergeSegments(selectMergeStart(), segments.size());
+        int firstIndex =
+            head.getIndexedThrough() > finalThrough ? findSegmentAfter(finalThrough) : 0;
+        mergeSegments(Math.max(firstIndex, selectMergeStart()), segments.size());
       }
     }
   }
 
   /** Prunes the next records up to {@code horizon}, which is final. It folds them first. */
-  void prune(long horizon) {
+  void prune(long horizon, long finalThrough) {
     long from = head.getPrunedThrough();
-    if (horizon <= from) {
+    int endIndex = findSegmentAfter(from);
+    if (horizon <= from || isNextSegmentProvisional(from, finalThrough)) {
       return;
     }
     boolean isIndexed = from < head.getIndexedThrough();
-    int endIndex = findSegmentAfter(from);
     // A step stays within one segment, or within the tail.
     long end =
         endIndex < segments.size()
@@ -204,12 +210,10 @@ final class IndexUpdater {
   /** Drops the summary and the segments that reach {@code timestamp}. Later folds replace them. */
   void truncateIndex(long timestamp) {
     int keptCount = findSegmentAfter(timestamp - 1);
-    long through = keptCount == 0 ? 0 : segments.get(keptCount - 1).getThrough();
-    // Pruning and sweeps presume that the index has all records behind them.
-    if (through < head.getPrunedThrough()) {
-      clearIndex();
-      return;
-    }
+    // Pruning can have passed a range without records, which has no segment.
+    long through =
+        Math.max(
+            head.getPrunedThrough(), keptCount == 0 ? 0 : segments.get(keptCount - 1).getThrough());
     segments
         .subList(keptCount, segments.size())
         .forEach(segment -> SegmentWriter.deleteSegment(update, segment));
@@ -221,6 +225,12 @@ final class IndexUpdater {
         .clearSummary()
         .setHasLongTail(true);
     update.setChangesIndex(true).setDropsRows(true);
+  }
+
+  /** Returns whether the first segment that ends after {@code timestamp} is provisional. */
+  boolean isNextSegmentProvisional(long timestamp, long finalThrough) {
+    int index = findSegmentAfter(timestamp);
+    return index < segments.size() && segments.get(index).getThrough() > finalThrough;
   }
 
   private List<EncodedWrite> takeCommits(

@@ -250,16 +250,16 @@ public final class PartitionCompactor {
     if (cache.lateRecords.contains(placementKey)) {
       updater.clearIndex();
     } else if (mayPrune && isPruningDue(head) && !isFoldDue(head, URGENT_TAIL_FACTOR)) {
-      updater.prune(Math.min(horizon, finalThrough));
+      updater.prune(Math.min(horizon, finalThrough), finalThrough);
     } else if (isFoldDue(head, 1)) {
-      updater.fold(foldLimits.applyAsLong(placementKey));
+      updater.fold(foldLimits.applyAsLong(placementKey), finalThrough);
     } else if (!LoadedHead.isVerified(head)) {
       updater.verify(finalThrough);
     } else if (mayPrune && isSweepDue(head) && head.hasSummary()) {
       updater.sweep();
     } else if (head.getSummary().getTailBytes() >= limits.getIdleTailBytes()) {
       // A cold read of one edge or version would load the whole tail.
-      updater.fold(finalThrough);
+      updater.fold(finalThrough, finalThrough);
     }
     if (update.getChangesIndex()
         && (!head.hasSummary()

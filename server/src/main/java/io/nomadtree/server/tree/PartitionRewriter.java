@@ -23,7 +23,8 @@ import java.util.function.UnaryOperator;
  * folds, pruning and sweeps can run there. A repeated step changes nothing. For one use.
  *
  * <ol>
- *   <li>The affected records are folded, so that no index is derived from half of them.
+ *   <li>The affected records are folded into final segments, so that no index is derived from half
+ *       of them.
  *   <li>They are rewritten.
  *   <li>Each removal of an edge is copied to the child's new name. Otherwise the child would be
  *       back while only the segment that added the edge has that name.
@@ -80,11 +81,14 @@ final class PartitionRewriter {
   }
 
   private long foldRecords(long finalThrough) {
+    var updater = new IndexUpdater(cache, head, update, update.getBaseBatchNumber(), reserver);
     if (hasUnfoldedRecord()) {
-      new IndexUpdater(cache, head, update, update.getBaseBatchNumber(), reserver)
-          .fold(finalThrough);
+      updater.fold(finalThrough, finalThrough);
     }
-    return hasUnfoldedRecord() ? head.getIndexedThrough() : END;
+    return hasUnfoldedRecord()
+            || updater.isNextSegmentProvisional(filter.getThrough() - 1, finalThrough)
+        ? head.getIndexedThrough()
+        : END;
   }
 
   private boolean hasUnfoldedRecord() {

@@ -58,14 +58,7 @@ class PartitionRewriterTest {
   @ParameterizedTest
   @MethodSource("listSeeds")
   void keepsTheTreeRightBetweenAllSteps(int seed) {
-    random = new Random(seed);
-    tree = new TreeFixture(store, 1L << (10 + seed % 8));
-    for (int step = 0; step < 300; step++) {
-      changeTree(/* addsSecrets= */ true);
-    }
-    erasedNodes.stream().filter(liveNames::containsKey).sorted().toList().forEach(this::deleteNode);
-    assertThat(containsText(SECRET)).isTrue();
-    RecordRedactor filter = createFilter(erasedNodes);
+    RecordRedactor filter = populateAndErase(seed);
 
     var position = RewritePosition.newBuilder();
     while (position.getPhase() != RewritePosition.Phase.DONE) {
@@ -83,6 +76,36 @@ class PartitionRewriterTest {
     LongStream.rangeClosed(horizon, clock).forEach(this::checkChildren);
     tree.prune(clock);
     checkChildren(clock);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void keepsTheTreeRightIfACommitInDoubtTruncatesTheIndex(int seed) {
+    RecordRedactor filter = populateAndErase(seed);
+
+    var position = RewritePosition.newBuilder();
+    while (position.getPhase() != RewritePosition.Phase.DONE) {
+      long finalThrough = clock;
+      PartitionWrite.Builder inDoubt = TreeFixture.createRecord(0, ++clock);
+      TreeFixture.addField(inDoubt, BALANCE, OperationKind.SET, clock);
+      for (int count = random.nextInt(60); count > 0; count--) {
+        switch (random.nextInt(12)) {
+          case 0, 1 -> tree.compactProvisionally(finalThrough, horizon);
+          case 2 -> tree.pruneProvisionally(finalThrough, horizon);
+          case 3 -> horizon += random.nextLong((finalThrough - horizon) / 8 + 1);
+          case 4 -> {
+            if (position.getPhase() != RewritePosition.Phase.DONE) {
+              tree.apply(tree.computeRewrite(filter, position, finalThrough));
+            }
+          }
+          default -> insertNode(/* isErased= */ false);
+        }
+      }
+      tree.applyAfterTruncation(inDoubt);
+      checkChildren(clock);
+    }
+
+    assertThat(containsText(SECRET)).isFalse();
   }
 
   @Test
@@ -138,6 +161,17 @@ class PartitionRewriterTest {
         .noneMatch(KeySpace.RECORDS::contains);
     store.write(batch);
     assertThat(containsText(Long.toString(SECRET_AMOUNT))).isFalse();
+  }
+
+  private RecordRedactor populateAndErase(int seed) {
+    random = new Random(seed);
+    tree = new TreeFixture(store, 1L << (10 + seed % 8));
+    for (int step = 0; step < 300; step++) {
+      changeTree(/* addsSecrets= */ true);
+    }
+    erasedNodes.stream().filter(liveNames::containsKey).sorted().toList().forEach(this::deleteNode);
+    assertThat(containsText(SECRET)).isTrue();
+    return createFilter(erasedNodes);
   }
 
   /** Returns the size of the records. */

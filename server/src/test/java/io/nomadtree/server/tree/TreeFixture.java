@@ -119,6 +119,15 @@ public final class TreeFixture {
     apply(compactor.finish().toBuilder());
   }
 
+  /** Applies the first entry of a pass, while records can arrive above {@code finalThrough}. */
+  void pruneProvisionally(long finalThrough, long horizon) {
+    PartitionCompactor compactor =
+        tree.createCompactor(
+            _ -> true, _ -> finalThrough, horizon, version, new MemoryAccount(_ -> {}));
+    var _ = compactor.setFoldLimits(_ -> clock).prunePartitions(0, 20);
+    apply(compactor.finish().toBuilder());
+  }
+
   /** Applies a record that {@link #compactProvisionally} can have passed. */
   void applyAfterTruncation(PartitionWrite.Builder record) {
     PartitionCompactor compactor =
@@ -153,8 +162,13 @@ public final class TreeFixture {
 
   /** Returns the next entry of a rewrite of partition 0, and moves {@code position} past it. */
   ShardWrites.Builder computeRewrite(HistoryFilter filter, RewritePosition.Builder position) {
+    return computeRewrite(filter, position, clock);
+  }
+
+  ShardWrites.Builder computeRewrite(
+      HistoryFilter filter, RewritePosition.Builder position, long finalThrough) {
     PartitionCompactor compactor =
-        tree.createCompactor(_ -> true, _ -> clock, 0, version, new MemoryAccount(_ -> {}));
+        tree.createCompactor(_ -> true, _ -> finalThrough, 0, version, new MemoryAccount(_ -> {}));
     RewritePosition next = compactor.rewritePartitions(List.of(0L), filter, position.build());
     position.clear().mergeFrom(next);
     return compactor.finish().toBuilder();
