@@ -9,6 +9,7 @@ import io.nomadtree.protocol.Metadata;
 import io.nomadtree.protocol.Operation;
 import io.nomadtree.protocol.SetField;
 import io.nomadtree.protocol.Transaction;
+import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.protocol.Verdict;
 import io.nomadtree.protocol.VerdictStatus;
 import io.nomadtree.server.commit.Trials;
@@ -47,13 +48,26 @@ public record Remover(ErasureCalls calls, ClusterClock clock, LongSupplier rando
   /**
    * Removes the values of {@code request}, and yields it with its timestamp and nodes. A dry run
    * judges the transaction and stores nothing.
+   *
+   * @param removalId the transaction's ID, which only a commit uses up
    */
   public CompletableFuture<ErasureDocument> removeValues(
-      StoredErasure request, CopyFinder copyFinder, boolean isDryRun) {
-    return commitRemoval(request, base -> planRemoval(request, base), isDryRun, 1)
-        .thenCompose(
-            timestamp -> MemberCollector.collectMembers(calls, copyFinder, request, timestamp))
+      StoredErasure request, TransactionId removalId, CopyFinder copyFinder, boolean isDryRun) {
+    return commitRemoval(request, removalId, base -> planRemoval(request, base), isDryRun, 1)
+        .thenCompose(timestamp -> createDocument(request, copyFinder, timestamp));
+  }
+
+  /**
+   * Yields {@code request} with its nodes, for a removal that has committed at {@code timestamp}.
+   */
+  public CompletableFuture<ErasureDocument> createDocument(
+      StoredErasure request, CopyFinder copyFinder, long timestamp) {
+    return MemberCollector.collectMembers(calls, copyFinder, request, timestamp)
         .thenApply(Members::document);
+  }
+
+  public TransactionId createRandomId() {
+    return TransactionIds.create(random.getAsLong() | 1, random.getAsLong() | 1);
   }
 
   /**
@@ -64,6 +78,7 @@ public record Remover(ErasureCalls calls, ClusterClock clock, LongSupplier rando
     Redaction redaction = new Redaction(document);
     return commitRemoval(
             document.getErasure(),
+            createRandomId(),
             base -> planLateRemoval(redaction, base),
             /* isDryRun= */ false,
             1)
@@ -76,6 +91,7 @@ public record Remover(ErasureCalls calls, ClusterClock clock, LongSupplier rando
 
   private CompletableFuture<Long> commitRemoval(
       StoredErasure erasure,
+      TransactionId id,
       LongFunction<CompletableFuture<List<Operation>>> planner,
       boolean isDryRun,
       int attemptNumber) {
@@ -89,13 +105,13 @@ public record Remover(ErasureCalls calls, ClusterClock clock, LongSupplier rando
                         operations ->
                             operations.isEmpty()
                                 ? CompletableFuture.completedFuture(base)
-                                : uploadOperations(erasure, operations, base, isDryRun)
+                                : uploadOperations(erasure, id, operations, base, isDryRun)
                                     .thenCompose(
                                         verdict -> {
                                           if (verdict.getStatus() == VerdictStatus.REFUSED
                                               && attemptNumber < MAX_ATTEMPT_COUNT) {
                                             return commitRemoval(
-                                                erasure, planner, isDryRun, attemptNumber + 1);
+                                                erasure, id, planner, isDryRun, attemptNumber + 1);
                                           }
                                           checkCommitted(verdict);
                                           return CompletableFuture.completedFuture(
@@ -155,10 +171,14 @@ public record Remover(ErasureCalls calls, ClusterClock clock, LongSupplier rando
   }
 
   private CompletableFuture<Verdict> uploadOperations(
-      StoredErasure erasure, List<Operation> operations, long base, boolean isDryRun) {
+      StoredErasure erasure,
+      TransactionId id,
+      List<Operation> operations,
+      long base,
+      boolean isDryRun) {
     Transaction.Builder transaction =
         Transaction.newBuilder()
-            .setId(TransactionIds.create(random.getAsLong() | 1, random.getAsLong() | 1))
+            .setId(id)
             .setBase(base)
             .addAllOperations(operations)
             .setMetadata(

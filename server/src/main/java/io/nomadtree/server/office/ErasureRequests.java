@@ -3,13 +3,10 @@ package io.nomadtree.server.office;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.nomadtree.core.NodeId;
-import io.nomadtree.core.NodeNames;
 import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.server.auth.Grants;
 import io.nomadtree.server.erasure.ErasureCalls;
-import io.nomadtree.server.erasure.Remover;
-import io.nomadtree.server.inspection.NodePath;
 import io.nomadtree.server.json.Arguments;
 import io.nomadtree.server.json.Json;
 import io.nomadtree.server.proto.ErasureDocument;
@@ -20,18 +17,14 @@ import io.nomadtree.server.proto.ErasureRequest;
 import io.nomadtree.server.proto.ErasureResponse;
 import io.nomadtree.server.proto.LaggingStores;
 import io.nomadtree.server.proto.StoredErasure;
-import io.nomadtree.server.redaction.Redaction;
 import io.nomadtree.server.rpc.ClusterVersion;
 import io.nomadtree.server.rpc.Futures;
-import io.nomadtree.server.rules.RuleParser;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.function.Predicate;
 
 /** The requests of docs/office/erasure.md. */
 final class ErasureRequests {
@@ -55,39 +48,28 @@ final class ErasureRequests {
             .setReason(parseReason(request))
             .setAuthor(cluster.principal().subject())
             .setGrants(Grants.toGrantSet(cluster.principal()).toByteString());
+    ErasureRemoval removal =
+        new ErasureRemoval(cluster, keys, key, request.getText("node"), erasure.build());
     boolean isDryRun = request.getFlag("dryRun");
     ErasureResponse known =
         callRoot(cluster, ErasureRequest.newBuilder().setReadReport(erasure.getId()));
     if (known.hasReport() && !isDryRun) {
-      checkRepetition(cluster, known.getReport().getErasure(), erasure, request, key);
+      removal.checkRepetition(known.getReport().getErasure());
       return awaitAcceptance(cluster, known.getReport());
     }
 
     cluster.getClusterVersion().requireActive(ClusterVersion.RELEASE_0_5, "an erasure");
-    NodeId node = resolveTarget(cluster, request.getText("node"), erasure.getFieldsCount() == 0);
-    Remover remover =
-        new Remover(
-            createCalls(cluster), cluster.reads().clock(), cluster.runtime().random()::nextLong);
-    Map<String, List<String>> namesByField =
-        ErasureChecks.listFormerNames(cluster, node, erasure.getFieldsList());
-    StoredErasure requested =
-        erasure.setNode(node.toBytes()).clearFields().addAllFields(listNames(namesByField)).build();
-    RevertIds reverts = new RevertIds(cluster, keys);
-    ErasureChecks.checkMembers(
-        cluster, ClusterAccess.await(remover.collectMembers(requested, reverts)), namesByField);
-    if (!isDryRun) {
-      cluster.cancellation().beginWrite();
-    }
-    ErasureDocument document =
-        ClusterAccess.await(remover.removeValues(requested, reverts, isDryRun));
     if (isDryRun) {
-      long timestamp = document.getErasure().getTimestamp();
+      StoredErasure plan = removal.previewRemoval().getErasure();
+      NodeId node = NodeId.of(plan.getNode());
+      long timestamp = plan.getTimestamp();
       return ErasureFormatter.formatPlan(
-          document.getErasure(),
+          plan,
           Objects.requireNonNull(
               cluster.getPaths().loadPositions(List.of(node), timestamp).findPath(node, timestamp)),
-          listFieldsWithValues(cluster, document.getErasure()));
+          listFieldsWithValues(cluster, plan));
     }
+    ErasureDocument document = removal.commitOnce();
     return awaitAcceptance(
         cluster, callRoot(cluster, ErasureRequest.newBuilder().setRegister(document)).getReport());
   }
@@ -199,10 +181,6 @@ final class ErasureRequests {
     return fields;
   }
 
-  private static List<String> listNames(Map<String, List<String>> namesByField) {
-    return namesByField.values().stream().flatMap(List::stream).distinct().sorted().toList();
-  }
-
   private static String parseReason(Arguments request) {
     String reason = request.getText("reason");
     if (reason.isBlank() || reason.length() > MAX_REASON_LENGTH) {
@@ -218,82 +196,6 @@ final class ErasureRequests {
       throw Arguments.createMalformed("\"id\" must be the 16 hexadecimal digits of an erasure");
     }
     return HexFormat.fromHexDigitsToLong(id);
-  }
-
-  private static void checkRepetition(
-      ClusterAccess cluster,
-      StoredErasure stored,
-      StoredErasure.Builder requested,
-      Arguments request,
-      String key) {
-    List<String> fields = requested.getFieldsList();
-    boolean hasSameFields =
-        stored.getFieldsList().equals(fields)
-            || stored
-                .getFieldsList()
-                .equals(
-                    listNames(
-                        ErasureChecks.listFormerNames(
-                            cluster, NodeId.of(stored.getNode()), fields)));
-    if (!hasSameFields
-        || !stored.getReason().equals(requested.getReason())
-        || !selectsTarget(cluster, request.getText("node"), stored)) {
-      throw new NomadtreeException(
-          ErrorCode.ID_REUSED,
-          "idempotencyKey \"%s\" was used before with another erasure".formatted(key));
-    }
-  }
-
-  /** A name that an erasure has replaced matches any name that no other node had at that time. */
-  private static boolean selectsTarget(
-      ClusterAccess cluster, String selector, StoredErasure stored) {
-    NodeId target = NodeId.of(stored.getNode());
-    if (!selector.startsWith("/")) {
-      return target.equals(NodeId.parse(selector));
-    }
-    long timestamp = stored.getTimestamp() - 1;
-    NodePath path =
-        cluster.getPaths().loadPositions(List.of(target), timestamp).findPath(target, timestamp);
-    SnapshotTree snapshot = new SnapshotTree(cluster, timestamp);
-    for (String name : cluster.getPaths().checkReadable(selector).reversed()) {
-      if (path == null || path.parent() == null) {
-        return false;
-      }
-      boolean isMatch =
-          Redaction.isErasedName(path.node(), path.name())
-              ? snapshot
-                  .findHolder(new SnapshotTree.Slot(path.parent().node(), name))
-                  .filter(Predicate.not(path.node()::equals))
-                  .isEmpty()
-              : NodeNames.selectsName(name, path.name());
-      if (!isMatch) {
-        return false;
-      }
-      path = path.parent();
-    }
-    return path != null && path.node().isRoot();
-  }
-
-  /** A former path could select another person's node, so an ended node needs its ID. */
-  private static NodeId resolveTarget(ClusterAccess cluster, String selector, boolean isWhole) {
-    long timestamp = cluster.getLatestTimestamp();
-    NodeId node;
-    try {
-      node = cluster.getPaths().resolveNode(selector, timestamp);
-    } catch (NomadtreeException e) {
-      if (e.getCode() != ErrorCode.NOT_FOUND) {
-        throw e;
-      }
-      throw new NomadtreeException(
-          ErrorCode.NOT_FOUND,
-          "path %s does not exist; node %s had it last, so check that node's history and erase it by its ID"
-              .formatted(selector, cluster.getPaths().resolveLastHolder(selector, timestamp)),
-          e);
-    }
-    if ((node.isRoot() && isWhole) || node.equals(RuleParser.NODE)) {
-      throw Arguments.createMalformed("the root and the node of the rules cannot be erased");
-    }
-    return node;
   }
 
   static List<String> listFieldsWithValues(ClusterAccess cluster, StoredErasure erasure) {

@@ -44,16 +44,19 @@ record ErasureOperator(Simulation simulation, SimulatedCluster cluster) {
             .setGrants(Grants.toGrantSet(SimulatedCluster.OPERATOR).toByteString())
             .build();
     return cluster.call(
-        (core, _) ->
-            new Remover(
-                    createCalls(core),
-                    core.getReadServices().clock(),
-                    simulation.getRandom()::nextLong)
-                .removeValues(
-                    request,
-                    // The simulation has no reverts.
-                    (_, _) -> CompletableFuture.completedFuture(List.of()),
-                    /* isDryRun= */ false));
+        (core, _) -> {
+          Remover remover =
+              new Remover(
+                  createCalls(core),
+                  core.getReadServices().clock(),
+                  simulation.getRandom()::nextLong);
+          return remover.removeValues(
+              request,
+              remover.createRandomId(),
+              // The simulation has no reverts.
+              (_, _) -> CompletableFuture.completedFuture(List.of()),
+              /* isDryRun= */ false);
+        });
   }
 
   StoredErasure register(ErasureDocument document) {
