@@ -234,6 +234,14 @@ class BulkActionsTest extends OfficeTestBase {
   }
 
   @Test
+  void retriesNothingWithTheGrantsOfATokenThatWasEndedAlone() {
+    admin.post("/v1/tokens/end", "{'token':'%s'}", west.token());
+
+    assertThat(runBulk("retry", ",'businessKey':'sale'").at("/results/0/message").asText())
+        .contains("token is ended");
+  }
+
+  @Test
   void retryHasTheGrantsOfTheLastSyncWithoutADownload() {
     MemoryStore store = new MemoryStore();
     try (Device device = Device.open(store, ClientOptions.of(cluster.getUrls(), west.token()))) {

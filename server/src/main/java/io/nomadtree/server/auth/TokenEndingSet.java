@@ -39,14 +39,24 @@ public final class TokenEndingSet {
     return endingsBySubject.values().stream().flatMap(List::stream).toList();
   }
 
-  /** Returns whether {@code wider} ends each token that {@code narrower} ends, for one subject. */
+  /**
+   * Returns whether {@code wider} ends each token that {@code narrower} ends, for one subject. Of
+   * two that end the same tokens, the later covers the earlier.
+   */
   private static boolean covers(TokenEnding wider, TokenEnding narrower) {
+    if (removeEffectiveTime(wider).equals(removeEffectiveTime(narrower))) {
+      return wider.getEffectiveMillis() >= narrower.getEffectiveMillis();
+    }
     if (wider.hasFingerprint()) {
-      return wider.equals(narrower);
+      return false;
     }
     return narrower.hasFingerprint()
         ? narrower.hasTokenIssuedMillis()
             && narrower.getTokenIssuedMillis() < wider.getIssuedBeforeMillis()
         : narrower.getIssuedBeforeMillis() <= wider.getIssuedBeforeMillis();
+  }
+
+  private static TokenEnding removeEffectiveTime(TokenEnding ending) {
+    return ending.toBuilder().clearEffectiveMillis().build();
   }
 }

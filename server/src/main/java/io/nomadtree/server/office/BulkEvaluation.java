@@ -133,9 +133,10 @@ final class BulkEvaluation {
         .anyMatch(
             ending ->
                 ending.getSubject().equals(entry.getAuthor())
-                    && ending.getIssuedBeforeMillis() > presentedMillis)) {
+                    && Math.max(ending.getEffectiveMillis(), ending.getIssuedBeforeMillis())
+                        > presentedMillis)) {
       throw new IneligibleEntryException(
-          "its author's token is ended, and its store has not synced with a new one" + REMEDY);
+          "its author's token is ended, and its store has not synced since" + REMEDY);
     }
     return authority.removeWithdrawnGrants().createDelegate(cluster, List.of());
   }

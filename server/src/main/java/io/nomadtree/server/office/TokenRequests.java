@@ -8,6 +8,7 @@ import io.nomadtree.server.json.Arguments;
 import io.nomadtree.server.json.Json;
 import io.nomadtree.server.proto.InspectionRequest;
 import io.nomadtree.server.proto.TokenEnding;
+import io.nomadtree.server.rpc.ClusterVersion;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.format.DateTimeParseException;
@@ -29,7 +30,9 @@ final class TokenRequests {
               .formatted(ending.getSubject()));
     }
     if (!request.getFlag("dryRun")) {
-      cluster.getCalls().callAll(InspectionRequest.newBuilder().setEndTokens(ending));
+      cluster
+          .getCalls()
+          .callAll(InspectionRequest.newBuilder().setEndTokens(addEffectiveTime(cluster, ending)));
       cluster.sleep(EndedTokens.PROPAGATION_MILLIS);
     }
     return Json.createObject()
@@ -39,6 +42,17 @@ final class TokenRequests {
             ending.hasFingerprint()
                 ? null
                 : Instant.ofEpochMilli(ending.getIssuedBeforeMillis()).toString());
+  }
+
+  /** A node of release 0.4.0 could not read the field in its file of the endings. */
+  private static TokenEnding addEffectiveTime(ClusterAccess cluster, TokenEnding ending) {
+    if (!cluster.getClusterVersion().isActive(ClusterVersion.RELEASE_0_5)) {
+      return ending;
+    }
+    long nowMillis = cluster.reads().clock().getTime().estimateUnixMillis();
+    return ending.toBuilder()
+        .setEffectiveMillis(nowMillis + EndedTokens.PROPAGATION_MILLIS)
+        .build();
   }
 
   private static TokenEnding parseEnding(ClusterAccess cluster, Arguments request) {
