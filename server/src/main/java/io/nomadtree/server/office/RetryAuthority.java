@@ -13,6 +13,7 @@ import io.nomadtree.server.proto.InspectionRequest;
 import io.nomadtree.server.proto.RecordedGrants;
 import io.nomadtree.server.proto.StoreQuery;
 import io.nomadtree.server.proto.StoredTransaction;
+import io.nomadtree.server.shard.TransactionHeads;
 import io.nomadtree.server.storage.Messages;
 import java.util.Collection;
 import java.util.List;
@@ -25,8 +26,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param grants a serialized {@link GrantSet}, which is empty if the server has none
  * @param timestamp when the store last presented them
- * @param pin lets the work follow a reassigned account, as its own upload could. Null if the pin
- *     did not cover that upload, or has ended since
+ * @param pin lets the work follow a reassigned account, as its own upload could. Null if the
+ *     store's pin has ended since
  */
 record RetryAuthority(ByteString grants, long timestamp, @Nullable AuthorPin pin) {
   /**
@@ -71,10 +72,9 @@ record RetryAuthority(ByteString grants, long timestamp, @Nullable AuthorPin pin
         : new RetryAuthority(stored.getGrants(), uploadTimestamp, pin);
   }
 
-  private static @Nullable AuthorPin findPin(DeviceRecord store, StoredTransaction firstAttempt) {
-    long base = firstAttempt.getPinnedBase();
-    ByteString recorded =
-        base == 0 ? null : GrantHistory.uniteGrants(GrantHistory.listCoveringEntries(store, base));
+  static @Nullable AuthorPin findPin(DeviceRecord store, StoredTransaction firstAttempt) {
+    long base = findAuthorizedTimestamp(firstAttempt);
+    ByteString recorded = GrantHistory.uniteGrants(GrantHistory.listCoveringEntries(store, base));
     return recorded == null
         ? null
         : AuthorPin.newBuilder()
@@ -82,6 +82,19 @@ record RetryAuthority(ByteString grants, long timestamp, @Nullable AuthorPin pin
             .setHomeKey(firstAttempt.getVerdict().getTransaction().getHomeKey())
             .setGrants(recorded)
             .build();
+  }
+
+  /**
+   * Returns the timestamp of a tree on which the upload of {@code firstAttempt} was authorized.
+   * Release 0.4.0 has stored no pinned base, but only a pin let an upload use recorded grants.
+   */
+  private static long findAuthorizedTimestamp(StoredTransaction firstAttempt) {
+    if (firstAttempt.getPinnedBase() != 0) {
+      return firstAttempt.getPinnedBase();
+    }
+    return firstAttempt.getUsedRecordedGrants()
+        ? TransactionHeads.parseHead(firstAttempt).getBase()
+        : firstAttempt.getVerdict().getTimestamp() - 1;
   }
 
   /** The result still lets the newest grants count on the tree at the first attempt's base. */
