@@ -29,7 +29,8 @@ public record CopyTracer(ErasureCalls calls, CopyFinder reverts, long timestamp)
                     .thenCombine(
                         findMergeCopies(inspected.values()),
                         (ofReverts, ofMerges) -> {
-                          Set<NodeId> copies = new LinkedHashSet<>(ofReverts);
+                          Set<NodeId> copies = new LinkedHashSet<>();
+                          ofReverts.forEach(pair -> copies.add(pair.copy()));
                           copies.addAll(ofMerges);
                           return copies;
                         }));
@@ -66,17 +67,20 @@ public record CopyTracer(ErasureCalls calls, CopyFinder reverts, long timestamp)
         .thenApply(_ -> attachments);
   }
 
-  private CompletableFuture<List<NodeId>> findRevertCopies(Map<NodeId, InspectedNode> originals) {
+  /** Yields the direct copies that reverts have made of {@code originals}. */
+  public CompletableFuture<List<CopyFinder.Copy>> findRevertCopies(Collection<NodeId> originals) {
+    return inspectNodes(originals).thenCompose(this::findRevertCopies);
+  }
+
+  private CompletableFuture<List<CopyFinder.Copy>> findRevertCopies(
+      Map<NodeId, InspectedNode> originals) {
     Set<TransactionId> endings = new LinkedHashSet<>();
     originals.values().forEach(original -> endings.addAll(original.getEndingsList()));
     return reverts
         .findCopies(Set.of(), endings)
         .thenApply(
             pairs ->
-                pairs.stream()
-                    .filter(pair -> originals.containsKey(pair.original()))
-                    .map(CopyFinder.Copy::copy)
-                    .toList());
+                pairs.stream().filter(pair -> originals.containsKey(pair.original())).toList());
   }
 
   /** A survivor that existed before its merge has kept its own fields, so it is no copy. */

@@ -14,12 +14,14 @@ import io.nomadtree.server.shard.TransactionStore;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * Decides from the versions of a fact whether it has changed since a commit. Each later write
@@ -32,6 +34,7 @@ final class ChangeDetector {
 
   private final RevertIds ids;
   private final RevertBase base;
+  private final RevertCopies copies;
   private final long commitTimestamp;
   private final SequencedSet<NodeFact> expectedFacts = new LinkedHashSet<>();
   private final Map<NodeFact, WriterList> firstPages = new HashMap<>();
@@ -40,17 +43,18 @@ final class ChangeDetector {
   /** By the ID of a later commit, the ID that its revert has or would have. */
   private final Map<TransactionId, TransactionId> revertIds = new HashMap<>();
 
-  ChangeDetector(RevertIds ids, RevertBase base, long commitTimestamp) {
+  ChangeDetector(RevertIds ids, RevertBase base, NetChange change) {
     this.ids = ids;
     this.base = base;
-    this.commitTimestamp = commitTimestamp;
+    copies = change.copies;
+    commitTimestamp = change.after.getTimestamp();
   }
 
   /** Announces a fact that may be needed, so that one request reads many. */
   void expectFact(NodeFact fact) {
-    if (!firstPages.containsKey(fact)) {
-      expectedFacts.add(fact);
-    }
+    listLineage(fact).stream()
+        .filter(each -> !firstPages.containsKey(each))
+        .forEach(expectedFacts::add);
   }
 
   /** As {@link #expectFact}, for {@link #isNodeChanged}. */
@@ -63,7 +67,8 @@ final class ChangeDetector {
   boolean isNodeChanged(NodeId node) {
     return isChanged(createFact(Kind.PARENT, node))
         || isChanged(createFact(Kind.NAME, node))
-        || loadFirstPage(createFact(Kind.FIELD_NAMES, node)).getWrittenFieldsList().stream()
+        || listLineage(createFact(Kind.FIELD_NAMES, node)).stream()
+            .flatMap(fact -> loadFirstPage(fact).getWrittenFieldsList().stream())
             .anyMatch(field -> isChanged(createFact(Kind.FIELD, node, field)));
   }
 
@@ -75,36 +80,49 @@ final class ChangeDetector {
    * Goes back from the newest writer, so a revert that has itself been reverted cancels nothing.
    */
   private boolean hasUnrevertedWriter(NodeFact fact) {
-    Set<TransactionId> unmatchedReverts = base.listWriters(fact);
-    WriterList page = loadFirstPage(fact);
-    while (true) {
-      List<TransactionId> writers =
-          page.getWritersList().stream().map(TreeRequests::getId).toList();
-      for (TransactionId writer : writers) {
-        if (unmatchedReverts.isEmpty() || !unmatchedReverts.remove(getRevertId(writer, writers))) {
-          if (!ids.isRevertId(writer)) {
-            return true;
+    Set<TransactionId> unmatchedReverts = new HashSet<>();
+    listLineage(fact).forEach(each -> unmatchedReverts.addAll(base.listWriters(each)));
+    Predicate<List<TransactionId>> hasUnrevertedCommit =
+        writers -> {
+          for (TransactionId writer : writers) {
+            if (unmatchedReverts.isEmpty()
+                || !unmatchedReverts.remove(getRevertId(writer, writers))) {
+              if (!ids.isRevertId(writer)) {
+                return true;
+              }
+              unmatchedReverts.add(writer);
+            }
           }
-          unmatchedReverts.add(writer);
-        }
-      }
-      if (!page.getHasMore()) {
-        return !unmatchedReverts.isEmpty();
-      }
-      page = loadNextPage(fact, page);
-    }
+          return false;
+        };
+    return matchesAnyPage(fact, hasUnrevertedCommit) || !unmatchedReverts.isEmpty();
   }
 
   /** Returns whether a later commit that has written {@code fact} has an addition. */
   boolean hasWriterWithAddition(NodeFact fact) {
-    for (WriterList page = loadFirstPage(fact); ; page = loadNextPage(fact, page)) {
-      if (page.getWritersList().stream().map(TreeRequests::getId).anyMatch(this::hasAddition)) {
-        return true;
-      }
-      if (!page.getHasMore()) {
-        return false;
+    return matchesAnyPage(fact, writers -> writers.stream().anyMatch(this::hasAddition));
+  }
+
+  /** Passes the writers of {@code fact} to {@code condition}, newest first. */
+  private boolean matchesAnyPage(NodeFact fact, Predicate<List<TransactionId>> condition) {
+    for (NodeFact each : listLineage(fact)) {
+      for (WriterList page = loadFirstPage(each); ; page = loadNextPage(each, page)) {
+        if (condition.test(page.getWritersList().stream().map(TreeRequests::getId).toList())) {
+          return true;
+        }
+        if (!page.getHasMore()) {
+          break;
+        }
       }
     }
+    return false;
+  }
+
+  /** The history of a copy continues that of its original. */
+  private List<NodeFact> listLineage(NodeFact fact) {
+    return copies.listLineage(NodeId.of(fact.getNode())).stream()
+        .map(node -> createFact(fact.getKind(), node, fact.getField()))
+        .toList();
   }
 
   private boolean hasAddition(TransactionId commit) {

@@ -14,10 +14,12 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * The nodes and fields that can differ between the snapshots directly before and after one commit.
- * Its effects only name them, so merges, fallbacks and forwarding need no rule of their own.
+ * Its effects only name them, so merges, fallbacks and forwarding need no rule of their own. A node
+ * that another revert has created again has the ID of that copy.
  */
 final class NetChange {
   private static final int MAX_NODE_COUNT = 50_000;
@@ -30,8 +32,9 @@ final class NetChange {
     OVERWRITE
   }
 
-  final SnapshotTree before;
-  final SnapshotTree after;
+  final RevertCopies copies;
+  final PastTree before;
+  final PastTree after;
 
   /** Those that it can have created, moved, renamed or ended. An ended one follows its parent. */
   final Set<NodeId> nodes = new LinkedHashSet<>();
@@ -43,12 +46,14 @@ final class NetChange {
   /** Whether its operations show that its changes depend on each other. */
   final boolean isIndivisible;
 
-  NetChange(ClusterAccess cluster, TransactionRecord record) {
+  NetChange(ClusterAccess cluster, TransactionRecord record, RevertIds ids, RevertBase base) {
     long timestamp = record.getVerdict().getTimestamp();
     // Below the horizon, the record can lack its operations.
     cluster.leaseTimestamp(NodeId.ROOT, timestamp - 1);
-    before = new SnapshotTree(cluster, timestamp - 1);
-    after = new SnapshotTree(cluster, timestamp);
+    SnapshotTree committed = new SnapshotTree(cluster, timestamp);
+    copies = new RevertCopies(ids, base, committed);
+    before = new PastTree(new SnapshotTree(cluster, timestamp - 1), copies);
+    after = new PastTree(committed, copies);
     List<Effect> effects =
         EffectLister.hasMergeWithChildren(record)
             ? EffectLister.listExpandedEffects(cluster, record)
@@ -69,12 +74,13 @@ final class NetChange {
         addNode(effect.createdNode());
       }
     }
-    for (SnapshotTree snapshot : List.of(before, after)) {
-      expectNodes(snapshot);
+    for (SnapshotTree snapshot : List.of(before.snapshot(), committed)) {
+      snapshot.expectNodes(listNamedNodes());
       snapshot.expectNodes(restructured);
     }
     // The steps of a merge name its descendants first.
-    restructured.reversed().forEach(this::addSubtree);
+    restructured.reversed().forEach(top -> addSubtree(top, before.snapshot(), committed));
+    replaceOriginals();
     List<Operation> operations = record.getTransaction().getOperationsList();
     hasAddition = operations.stream().anyMatch(Operation::hasAdd);
     boolean replacesNode =
@@ -100,20 +106,32 @@ final class NetChange {
   }
 
   boolean isCreated(NodeId node) {
-    return nodes.contains(node) && !isLive(before, node) && isLive(after, node);
+    return nodes.contains(node) && !before.isLive(node) && after.isLive(node);
   }
 
-  static boolean isLive(SnapshotTree snapshot, NodeId node) {
+  private static boolean isLive(SnapshotTree snapshot, NodeId node) {
     return node.isRoot() || snapshot.findSlot(node) != null;
   }
 
-  void expectNodes(SnapshotTree snapshot) {
-    snapshot.expectNodes(nodes);
-    snapshot.expectNodes(writesByCell.keySet().stream().map(Cell::node).toList());
+  /** Returns {@link #nodes}, and those of the written fields. */
+  List<NodeId> listNamedNodes() {
+    return Stream.concat(nodes.stream(), writesByCell.keySet().stream().map(Cell::node)).toList();
+  }
+
+  private void replaceOriginals() {
+    copies.expectNodes(listNamedNodes());
+    List<NodeId> presentNodes = nodes.stream().map(copies::findPresentNode).toList();
+    nodes.clear();
+    nodes.addAll(presentNodes);
+    Map<Cell, FieldWrite> writes = new LinkedHashMap<>(writesByCell);
+    writesByCell.clear();
+    writes.forEach(
+        (cell, write) ->
+            writesByCell.put(new Cell(copies.findPresentNode(cell.node()), cell.name()), write));
   }
 
   /** Adds {@code top}, and the descendants that have ended with it. */
-  private void addSubtree(NodeId top) {
+  private void addSubtree(NodeId top, SnapshotTree before, SnapshotTree after) {
     if (!isLive(before, top) || (!top.isEnsured() && !addNode(top))) {
       return;
     }

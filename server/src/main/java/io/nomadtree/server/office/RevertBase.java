@@ -8,6 +8,7 @@ import io.nomadtree.core.Operations;
 import io.nomadtree.protocol.Operation;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.TransactionId;
+import io.nomadtree.server.erasure.CopyFinder;
 import io.nomadtree.server.proto.NodeFact;
 import io.nomadtree.server.proto.NodeFact.Kind;
 import io.nomadtree.server.proto.RevertDryRunState;
@@ -16,6 +17,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +27,7 @@ final class RevertBase {
   private final SnapshotTree snapshot;
   private final List<Transaction> reverts = new ArrayList<>();
   private final Map<NodeFact, Set<TransactionId>> revertsByFact = new HashMap<>();
+  private final Map<NodeId, CopyFinder.Copy> copiesByOriginal = new HashMap<>();
   private DraftTree tree;
 
   RevertBase(SnapshotTree snapshot) {
@@ -52,7 +55,12 @@ final class RevertBase {
     RevertDryRunState.Builder state =
         RevertDryRunState.newBuilder().setTimestamp(snapshot.getTimestamp());
     for (Transaction revert : reverts) {
-      state.addRevertsBuilder().setId(revert.getId()).addAllOperations(revert.getOperationsList());
+      state
+          .addRevertsBuilder()
+          .setId(revert.getId())
+          .addAllOperations(revert.getOperationsList())
+          .getMetadataBuilder()
+          .setNodeCopies(revert.getMetadata().getNodeCopies());
     }
     return state.build();
   }
@@ -68,6 +76,8 @@ final class RevertBase {
 
   void addRevert(Transaction revert) {
     reverts.add(revert);
+    CopyFinder.decodeCopies(revert.getMetadata().getNodeCopies())
+        .forEach(pair -> copiesByOriginal.put(pair.original(), pair));
     forEachOperation(
         revert,
         (operation, createdNode) -> {
@@ -90,6 +100,11 @@ final class RevertBase {
   void discardDraft() {
     tree = new DraftTree(snapshot);
     reverts.forEach(revert -> forEachOperation(revert, tree::applyOperation));
+  }
+
+  /** Returns the copies that the added reverts have made of {@code originals}. */
+  List<CopyFinder.Copy> listCopies(List<NodeId> originals) {
+    return originals.stream().map(copiesByOriginal::get).filter(Objects::nonNull).toList();
   }
 
   /** Returns a new set of the added reverts that write {@code fact}. */

@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +33,7 @@ final class RevertMoves {
 
   private final DraftTree tree;
   private final ChangeDetector detector;
+  private final RevertCopies copies;
 
   /** The live nodes whose fields or children the commit has changed. */
   private final Set<NodeId> writtenNodes = new LinkedHashSet<>();
@@ -50,9 +52,10 @@ final class RevertMoves {
   RevertMoves(NetChange change, DraftTree tree, ChangeDetector detector) {
     this.tree = tree;
     this.detector = detector;
+    copies = change.copies;
     change.writesByCell.keySet().forEach(cell -> writtenNodes.add(cell.node()));
     for (NodeId node : change.nodes) {
-      for (SnapshotTree snapshot : List.of(change.before, change.after)) {
+      for (PastTree snapshot : List.of(change.before, change.after)) {
         Slot slot = snapshot.findSlot(node);
         if (slot != null) {
           writtenNodes.add(slot.parent());
@@ -61,11 +64,12 @@ final class RevertMoves {
     }
     change.after.expectNodes(writtenNodes);
     tree.getSnapshot().expectNodes(writtenNodes);
-    writtenNodes.removeIf(node -> !NetChange.isLive(change.after, node) || !tree.isLive(node));
+    writtenNodes.removeIf(node -> !change.after.isLive(node) || !tree.isLive(node));
     committedParents =
         mapParents(
-            change.after, node -> Objects.requireNonNull(change.after.findSlot(node)).parent());
-    presentParents = mapParents(tree.getSnapshot(), tree::getParent);
+            change.after::expectNodes,
+            node -> Objects.requireNonNull(change.after.findSlot(node)).parent());
+    presentParents = mapParents(tree.getSnapshot()::expectNodes, tree::getParent);
     for (NodeId node : committedParents.keySet()) {
       if (presentParents.containsKey(node)) {
         new TreeMap<>(change.after.getFields(node))
@@ -84,8 +88,11 @@ final class RevertMoves {
     }
   }
 
-  private static @Nullable NodeId findTarget(@Nullable Value value) {
-    return value != null && value.hasReference() ? NodeId.of(value.getReference().getNode()) : null;
+  /** A pinned reference keeps naming the original of a copy. */
+  private @Nullable NodeId findTarget(@Nullable Value value) {
+    return value != null && value.hasReference()
+        ? copies.findPresentNode(NodeId.of(value.getReference().getNode()))
+        : null;
   }
 
   /** Returns the facts that {@link #findObstacle} relies on. */
@@ -136,10 +143,11 @@ final class RevertMoves {
   }
 
   /** Reads one level of the ancestors at a time. */
-  private Map<NodeId, NodeId> mapParents(SnapshotTree snapshot, UnaryOperator<NodeId> getParent) {
+  private Map<NodeId, NodeId> mapParents(
+      Consumer<Collection<NodeId>> prefetcher, UnaryOperator<NodeId> getParent) {
     Map<NodeId, NodeId> parents = new LinkedHashMap<>();
     for (Collection<NodeId> level = writtenNodes; !level.isEmpty(); ) {
-      snapshot.expectNodes(level);
+      prefetcher.accept(level);
       Set<NodeId> nextLevel = new LinkedHashSet<>();
       for (NodeId node : level) {
         if (!node.isRoot() && !parents.containsKey(node)) {

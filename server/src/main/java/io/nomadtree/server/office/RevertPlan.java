@@ -85,13 +85,13 @@ final class RevertPlan {
     this.draft = draft;
     this.base = base;
     tree = base.getTree();
-    detector = new ChangeDetector(ids, base, change.after.getTimestamp());
+    detector = new ChangeDetector(ids, base, change);
     subtrees = new RevertSubtrees(change, tree, detector, this::formatPath);
   }
 
   /** If the result has no operation, the draft must not be uploaded. */
   RevertReport appendOperations() {
-    change.expectNodes(tree.getSnapshot());
+    tree.getSnapshot().expectNodes(change.listNamedNodes());
     change.nodes.forEach(detector::expectNode);
     change.writesByCell.forEach((cell, write) -> detector.expectFact(createFieldFact(cell, write)));
     if (change.hasAddition) {
@@ -427,11 +427,11 @@ final class RevertPlan {
   }
 
   private boolean wasLive(NodeId node) {
-    return NetChange.isLive(change.before, node);
+    return change.before.isLive(node);
   }
 
   private boolean isLiveAfter(NodeId node) {
-    return NetChange.isLive(change.after, node);
+    return change.after.isLive(node);
   }
 
   /** Returns the created node. {@code node} is null for an operation that creates one. */
@@ -468,7 +468,7 @@ final class RevertPlan {
 
   /** Returns the present path of {@code node}, or else the last one that the commit has seen. */
   private String formatPath(NodeId node) {
-    SnapshotTree former = isLiveAfter(node) ? change.after : change.before;
+    PastTree former = isLiveAfter(node) ? change.after : change.before;
     boolean isPresent = tree.isLive(node);
     List<String> names = new ArrayList<>();
     for (NodeId current = node; !current.isRoot(); ) {

@@ -21,7 +21,9 @@ record RevertSubtrees(
 
   /** Returns the live {@code top}, and then its descendants. */
   List<NodeId> listPresentNodes(NodeId top) {
-    return listNodes(tree.getSnapshot(), top, tree::listChildren, _ -> true);
+    tree.getSnapshot().prefetchSubtree(top);
+    tree.getSnapshot().discardTruncatedListings();
+    return listNodes(top, tree::listChildren, _ -> true);
   }
 
   /** Call it before the plan changes the tree. */
@@ -46,8 +48,9 @@ record RevertSubtrees(
 
   /** {@code filter} selects the nodes that the subtree may have, of those that the commit left. */
   private @Nullable String findChange(List<NodeId> presentNodes, Predicate<NodeId> filter) {
+    change.after.prefetchSubtree(presentNodes.getFirst());
     List<NodeId> committedNodes =
-        listNodes(change.after, presentNodes.getFirst(), change.after::listChildren, filter);
+        listNodes(presentNodes.getFirst(), change.after::listChildren, filter);
     committedNodes.forEach(detector::expectNode);
     for (NodeId node : committedNodes) {
       if (detector.isNodeChanged(node)) {
@@ -63,12 +66,7 @@ record RevertSubtrees(
   }
 
   private static List<NodeId> listNodes(
-      SnapshotTree snapshot,
-      NodeId top,
-      Function<NodeId, List<NodeId>> childLister,
-      Predicate<NodeId> filter) {
-    snapshot.prefetchSubtree(top);
-    snapshot.discardTruncatedListings();
+      NodeId top, Function<NodeId, List<NodeId>> childLister, Predicate<NodeId> filter) {
     List<NodeId> nodes = new ArrayList<>(List.of(top));
     for (int index = 0; index < nodes.size(); index++) {
       NetChange.checkNodeCount(nodes.size());

@@ -215,7 +215,7 @@ final class Reverts {
             .put("revert", TransactionIds.format(id));
       }
       List<ErasureReport> erasures = ErasureRequests.listReports(cluster);
-      NetChange change = loadChange(record, erasures);
+      NetChange change = loadChange(record, erasures, base);
       if (isErasure(record, erasures) || change.nodes.contains(RuleParser.NODE)) {
         return addFailure(result, "neither an erasure nor a change of the rules can be reverted");
       }
@@ -262,13 +262,14 @@ final class Reverts {
     }
   }
 
-  private NetChange loadChange(TransactionRecord record, List<ErasureReport> erasures) {
+  private NetChange loadChange(
+      TransactionRecord record, List<ErasureReport> erasures, RevertBase base) {
     if (record.getVerdict().getTimestamp() - 1
         <= ErasureRequests.findUnrewrittenThrough(erasures)) {
       // The revert would copy erased values from the history into new work.
       throw Futures.createUnavailable("an erasure has yet to rewrite the history; try again later");
     }
-    return new NetChange(cluster, record);
+    return new NetChange(cluster, record, ids, base);
   }
 
   /** Any client can write the label and the key, but not in the name of the erasure's author. */

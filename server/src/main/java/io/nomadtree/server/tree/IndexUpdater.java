@@ -17,9 +17,9 @@ import java.util.stream.IntStream;
  * head, and adds the keys that go with it to an update. It writes at most one segment, which
  * replaces adjacent ones, and a field catalog. For one use.
  *
- * <p>A segment is <em>provisional</em> while it reaches beyond the final timestamp. It is not pruned
- * or merged with a final one, so {@link #truncateIndex} never drops the entries of a final segment.
- * {@link PartitionRewriter} relies on that.
+ * <p>A segment is <em>provisional</em> while it reaches beyond the final timestamp. It is not
+ * pruned or merged with a final one, so {@link #truncateIndex} never drops the entries of a final
+ * segment. {@link PartitionRewriter} relies on that.
  */
 final class IndexUpdater {
   /** Larger segments are merged once this many have similar sizes. */

@@ -3,6 +3,7 @@ package io.nomadtree.simulator.deterministic;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.nomadtree.core.NodeId;
 import io.nomadtree.server.archive.ArchiveSettings;
 import io.nomadtree.server.json.Json;
 import io.nomadtree.server.proto.RpcMessage;
@@ -19,6 +20,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class RevertScriptTest {
   private static final int TIMEOUT_MILLIS = 60_000;
@@ -147,11 +149,65 @@ final class RevertScriptTest {
     commit(set.formatted(1), "{'op':'insert','parent':'/west/a','name':'order'}");
     commit(set.formatted(2), formatMove("/west/a/order", "/west/b"));
     commit(set.formatted(3));
-    List<List<JsonNode>> plans = List.of(new ArrayList<>(), new ArrayList<>());
 
+    assertPeriodIsRevertedAsPlanned(3);
+  }
+
+  @Test
+  void periodReachesTheNodesThatItsOwnRevertsHaveCreatedAgain() {
+    createAccounts();
+    commit(formatSet("/west/a", "price", "1"), formatSet("/west/a", "balance", "0"));
+    commit(formatSet("/west/a", "price", "2"), formatMove("/west/a/site/4711", "/west/b"));
+    commit("{'op':'insert','parent':'/west/a/site','name':'order'}", formatAdd("/west/a", 50));
+    commit(formatSet("/west/a/site/order", "note", "'urgent'"), formatSet("/west/a", "price", "3"));
+    commit("{'op':'delete','node':'/west/a'}");
+
+    assertPeriodIsRevertedAsPlanned(4);
+
+    assertThat(readNode("/west/a").get("fields")).hasToString("{\"balance\":0,\"price\":1}");
+    assertThat(readNode("/west/a/site").get("children").findValuesAsText("name"))
+        .containsExactly("4711");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void sparesAFieldThatHasChangedOnTheOriginalOrOnItsCopy(boolean isOnCopy) {
+    createAccounts();
+    JsonNode id = commit(formatSet("/west/a", "price", "1"), formatSet("/west/a", "tier", "1"));
+    for (boolean isCopy : List.of(false, true)) {
+      if (isCopy == isOnCopy) {
+        commit(formatSet("/west/a", "price", "1"));
+      }
+      revert(commit("{'op':'delete','node':'/west/a'}"));
+    }
+
+    JsonNode result = revert(id);
+
+    assertThat(result.get("spared").findValuesAsText("field")).containsExactly("price");
+    assertThat(readNode("/west/a").get("fields")).hasToString("{\"price\":1}");
+  }
+
+  @Test
+  void doesNotApplyTheErasedHistoryOfAnOriginalToItsCopy() {
+    createAccounts();
+    commit(formatSet("/west/a", "price", "1"));
+    JsonNode id = commit(formatSet("/west/a", "price", "2"));
+    NodeId original = NodeId.parse(readNode("/west/a").get("id").asText());
+    revert(commit("{'op':'delete','node':'/west/a'}"));
+    ErasureOperator operator = new ErasureOperator(simulation, cluster);
+    operator.awaitRewrite(operator.erase(original, "price"));
+    simulation.runFor(20_000);
+
+    assertThat(revert(id).get("outcome").textValue()).isEqualTo("unchanged");
+    assertThat(readNode("/west/a").at("/fields/price").intValue()).isEqualTo(2);
+  }
+
+  /** Reverts the last {@code pageCount} commits, one on each page, after a dry run. */
+  private void assertPeriodIsRevertedAsPlanned(int pageCount) {
+    List<List<JsonNode>> plans = List.of(new ArrayList<>(), new ArrayList<>());
     for (boolean isDryRun : List.of(true, false)) {
       JsonNode page = Json.createObject();
-      for (int count = 0; count < 3; count++) {
+      for (int count = 0; count < pageCount; count++) {
         String body =
             "{'author':'operator','from':'%s','limit':1,'dryRun':%b,'to':%s,'dryRunState':%s}"
                 .formatted(
@@ -186,6 +242,16 @@ final class RevertScriptTest {
                             path.substring(0, Math.max(1, path.lastIndexOf('/'))),
                             path.substring(path.lastIndexOf('/') + 1)))
             .toArray(String[]::new));
+  }
+
+  private JsonNode readNode(String path) {
+    return simulation
+        .await(send("GET /v1/tree", "{'node':'%s','depth':1}".formatted(path)), TIMEOUT_MILLIS)
+        .get("node");
+  }
+
+  private static String formatSet(String path, String field, String value) {
+    return "{'op':'set','node':'%s','field':'%s','value':%s}".formatted(path, field, value);
   }
 
   private static String formatAdd(String path, int delta) {
