@@ -1,10 +1,12 @@
 package io.nomadtree.mirror;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.node.IntNode;
+import com.fasterxml.jackson.databind.node.TextNode;
 import com.sun.net.httpserver.HttpServer;
 import io.nomadtree.integration.mirror.PostgresServer;
 import io.nomadtree.protocol.OperationKind;
@@ -21,7 +23,14 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -135,6 +144,7 @@ class MirrorWriterTest {
       assertThatThrownBy(() -> schema.createOwnTables(mapping)).hasMessageContaining("WIN1252");
       // Release 0.4.0 has created its tables in any encoding.
       schema.createNodeTable(database.getLinksTable(), "id text, parent_id text");
+      schema.ensureSourceValuesTable();
       Changes changes = createMappedTables(database);
 
       changes.createNode(
@@ -144,6 +154,115 @@ class MirrorWriterTest {
 
       assertThat(queryText(database, "concat_ws('|', node_name, note, count, source_values)"))
           .isEqualTo("?ukasz|1|{\"note\":\"\\u0141\"}");
+    }
+  }
+
+  @Test
+  void keepsAValueThatAnIndexOnTheSourceValuesRejects() throws Exception {
+    String text =
+        new Random(1)
+            .ints(10_000, 'a', 'z')
+            .mapToObj(Character::toString)
+            .collect(joining("", "z", ""));
+    List<String> names = List.of("acme", "order");
+    try (Database database = new Database(address, _ -> {})) {
+      Changes changes = createTables(database);
+      database.execute("CREATE INDEX ON nomadtree.orders (note)");
+      database.execute("CREATE INDEX ON nomadtree.orders ((source_values ->> 'note'))");
+      String row = "concat_ws('|', note, count, source_values)";
+      changes.createNode(
+          new Changes.Position("id", "acme", null, names),
+          Json.createObject().put("note", text).put("count", 1));
+      changes.flush();
+      assertThat(queryText(database, row)).isEqualTo("1");
+
+      Row.FieldWrite maximum = new Row.FieldWrite(OperationKind.MAX, "note", TextNode.valueOf("b"));
+      changes.writeField("id", names, maximum);
+      changes.writeField(
+          "id", names, new Row.FieldWrite(OperationKind.ADD, "count", IntNode.valueOf(1)));
+      changes.flush();
+      assertThat(queryText(database, row)).isEqualTo("2");
+
+      changes.writeField(
+          "id", names, new Row.FieldWrite(OperationKind.SET, "note", TextNode.valueOf("a")));
+      changes.flush();
+      changes.writeField("id", names, maximum);
+      changes.flush();
+      assertThat(queryText(database, row)).isEqualTo("b|2");
+
+      changes.writeField(
+          "id", names, new Row.FieldWrite(OperationKind.SET, "note", TextNode.valueOf(text)));
+      changes.flush();
+      String hasValue = "EXISTS (SELECT FROM nomadtree.nomadtree_source_values)";
+      assertThat(database.evaluateCondition(hasValue)).isTrue();
+      RowWriter writer = new RowWriter(database, mapping, (_, column) -> column, (_, _) -> {});
+      writer.ensureLinks(Map.of("acme", "root"));
+      writer.deleteSubtrees(Set.of("acme"));
+      assertThat(database.evaluateCondition(hasValue)).isFalse();
+    }
+  }
+
+  @Test
+  void escalatesTheLockTimeoutOnlyIfTheQueriesOverlap() throws Exception {
+    postgres.queryRows("CREATE SCHEMA overlap; CREATE TABLE overlap.items (id text)");
+    try (Database database =
+            new Database(new DatabaseAddress(postgres.getUrl(), "overlap"), _ -> {});
+        Connection first = postgres.openConnection();
+        Connection second = postgres.openConnection()) {
+      AlterationTimeout timeout = new AlterationTimeout(database, List.of("overlap.items"));
+      Duration initial = timeout.getDuration();
+      beginQuery(first);
+      timeout.recordFailure();
+      beginQuery(second);
+      timeout.recordFailure();
+      assertThat(timeout.getDuration()).isEqualTo(initial);
+
+      first.commit();
+      timeout.recordFailure();
+      assertThat(timeout.getDuration()).isEqualTo(initial.multipliedBy(2));
+    }
+  }
+
+  @Test
+  void altersATableWhoseQueriesAlwaysOverlap() throws Exception {
+    postgres.queryRows("CREATE SCHEMA busy; CREATE TABLE busy.items AS SELECT 1 AS id");
+    AtomicBoolean isAltered = new AtomicBoolean();
+    try (ExecutorService readers = Executors.newFixedThreadPool(10);
+        Database database = new Database(new DatabaseAddress(postgres.getUrl(), "busy"), _ -> {})) {
+      // A new query starts every 0.2 s, and runs for 0.7 s.
+      Future<?> starter =
+          readers.submit(
+              () -> {
+                while (!isAltered.get()) {
+                  var _ =
+                      readers.submit(
+                          () -> postgres.queryRows("SELECT pg_sleep(0.7) FROM busy.items"));
+                  postgres.queryRows("SELECT pg_sleep(0.2)");
+                }
+                return null;
+              });
+      try {
+        while (postgres
+            .queryRows("SELECT 1 FROM pg_locks WHERE relation = 'busy.items'::regclass")
+            .isEmpty()) {
+          Thread.sleep(20);
+        }
+        database.alterTables(
+            List.of("busy.items"), List.of("ALTER TABLE busy.items ADD note text"));
+        database.commit();
+      } finally {
+        isAltered.set(true);
+      }
+      starter.get();
+    }
+
+    assertThat(postgres.queryRows("SELECT count(note) FROM busy.items")).containsExactly("0");
+  }
+
+  private static void beginQuery(Connection connection) throws SQLException {
+    connection.setAutoCommit(false);
+    try (Statement statement = connection.createStatement()) {
+      statement.execute("SELECT FROM overlap.items");
     }
   }
 

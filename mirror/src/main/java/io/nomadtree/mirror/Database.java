@@ -7,7 +7,9 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -23,6 +25,7 @@ final class Database implements AutoCloseable {
   static final String ID_TYPE = "text COLLATE \"C\"";
 
   private static final String LOCK_TIMEOUT_STATE = "55P03";
+  private static final String DEADLOCK_STATE = "40P01";
 
   /**
    * Lost connections, rollbacks, exhausted resources, shutdowns, a read-only standby, and the
@@ -35,9 +38,6 @@ final class Database implements AutoCloseable {
   private static final List<String> REJECTION_STATES = List.of("22", "54");
 
   private static final Duration CALL_CHECK_INTERVAL = Duration.ofSeconds(30);
-
-  /** New readers queue behind an alteration that waits for a lock. */
-  private static final Duration ALTERATION_LOCK_TIMEOUT = Duration.ofMillis(200);
 
   interface Statements {
     void execute() throws SQLException;
@@ -82,6 +82,11 @@ final class Database implements AutoCloseable {
     return qualifyName(OWN_TABLE_PREFIX + "links");
   }
 
+  /** It has the {@code source_values} that a user's index rejects in their row. */
+  String getSourceValuesTable() {
+    return qualifyName(OWN_TABLE_PREFIX + "source_values");
+  }
+
   void execute(String statement) throws SQLException {
     execute(statement, List.of());
   }
@@ -120,15 +125,33 @@ final class Database implements AutoCloseable {
 
   /**
    * Runs {@code statements}, which exclude readers until the commit, once none uses their tables.
+   * Those of {@code qualifiedTables} that do not exist are ignored.
    */
-  void alterTables(List<String> statements) throws SQLException, InterruptedException {
-    String script =
-        "SET LOCAL lock_timeout = %d; %s; SET LOCAL lock_timeout TO DEFAULT"
-            .formatted(ALTERATION_LOCK_TIMEOUT.toMillis(), String.join("; ", statements));
-    while (!statements.isEmpty()
-        && !tryStatements(() -> execute(script), List.of(LOCK_TIMEOUT_STATE))) {
+  void alterTables(Collection<String> qualifiedTables, List<String> statements)
+      throws SQLException, InterruptedException {
+    if (statements.isEmpty()) {
+      return;
+    }
+    List<String> tables = new ArrayList<>();
+    String query = "SELECT name FROM unnest(?) name WHERE to_regclass(name) IS NOT NULL";
+    queryRows(query, List.of(qualifiedTables))
+        .forEach(cells -> tables.add(Objects.requireNonNull(cells[0])));
+    AlterationTimeout timeout = new AlterationTimeout(this, List.copyOf(tables));
+    while (true) {
+      String script =
+          "SET LOCAL lock_timeout = %d; %s %s; SET LOCAL lock_timeout TO DEFAULT"
+              .formatted(
+                  timeout.getDuration().toMillis(),
+                  tables.stream().map("LOCK %s;"::formatted).collect(Collectors.joining()),
+                  String.join("; ", statements));
+      if (tryStatements(() -> execute(script), List.of(LOCK_TIMEOUT_STATE, DEADLOCK_STATE))) {
+        return;
+      }
       problemListener.accept("waiting until no query uses the tables that it must alter");
-      Thread.sleep(ALTERATION_LOCK_TIMEOUT);
+      timeout.recordFailure();
+      // A join that locks the tables in another order blocks each attempt.
+      Collections.shuffle(tables);
+      Thread.sleep(timeout.getDuration());
     }
   }
 

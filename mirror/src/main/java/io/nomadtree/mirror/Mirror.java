@@ -152,6 +152,9 @@ public final class Mirror {
     if (stored != null && schema.upgradeStateTable()) {
       return false;
     }
+    if (stored != null) {
+      schema.ensureSourceValuesTable();
+    }
     if (stored != null && !replacesTables && !stored.equals(staleState)) {
       if (stored.clusterId() == null) {
         createWriter(database, (_, column) -> column).encodeSourceValues();

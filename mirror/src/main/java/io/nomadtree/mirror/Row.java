@@ -99,6 +99,13 @@ final class Row {
     return copy;
   }
 
+  /** Returns a copy that has only the cells that {@code filter} selects, and no source values. */
+  Row selectCells(IntPredicate filter) {
+    Row copy = withholdCells(filter.negate());
+    copy.sourceValues = null;
+    return copy;
+  }
+
   void setFields(JsonNode fields, ConversionListener listener) {
     for (int index = 0; index < cells.length; index++) {
       JsonNode value = fields.get(table.columns().get(index).field());

@@ -196,6 +196,7 @@ record RowWriter(
       return parentIds;
     }
     String template = "DELETE FROM %s WHERE " + column + " = ANY (?)";
+    database.execute(template.formatted(database.getSourceValuesTable()), List.of(ids));
     List<String> parentTables = new ArrayList<>(List.of(database.getLinksTable()));
     for (Table table : mapping.getTables()) {
       String name = database.qualifyName(table.name());

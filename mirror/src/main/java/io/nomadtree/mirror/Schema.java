@@ -123,6 +123,7 @@ record Schema(Database database) {
       return false;
     }
     database.alterTables(
+        List.of(getStateTable()),
         List.of(
             "ALTER TABLE %s ADD IF NOT EXISTS cluster_id text, REPLICA IDENTITY FULL"
                 .formatted(getStateTable())));
@@ -149,7 +150,7 @@ record Schema(Database database) {
     database.commit();
   }
 
-  /** Creates the schema with the tables of the state and of the links. */
+  /** Creates the schema with the tables that no mapping names. */
   void createOwnTables(Mapping mapping) throws SQLException, IOException {
     String encoding = database.queryRows("SHOW server_encoding", List.of()).getFirst()[0];
     // SQL_ASCII stores the bytes of UTF-8 as they are.
@@ -177,6 +178,18 @@ record Schema(Database database) {
     createNodeTable(
         database.getLinksTable(),
         "id %s, parent_id %s".formatted(Database.ID_TYPE, Database.ID_TYPE));
+    ensureSourceValuesTable();
+  }
+
+  /** Release 0.4.0 has not created it. */
+  void ensureSourceValuesTable() throws SQLException {
+    String name = database.getSourceValuesTable();
+    if (database.evaluateCondition("to_regclass('%s') IS NULL".formatted(name))) {
+      database.execute(
+          "CREATE TABLE %s (id %2$s, parent_id %2$s, table_name text, source_values json, PRIMARY KEY (id, table_name))"
+              .formatted(name, Database.ID_TYPE));
+      database.execute("CREATE INDEX ON %s (parent_id)".formatted(name));
+    }
   }
 
   void createNodeTable(String name, String columns) throws SQLException {

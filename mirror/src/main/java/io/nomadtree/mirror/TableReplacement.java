@@ -22,12 +22,15 @@ final class TableReplacement {
    */
   private static final String STAGING_PREFIX = "pending ";
 
+  /** {@code table} is qualified. */
+  private record Alteration(String table, String statement) {}
+
   private final Database database;
   private final List<Table> keptTables = new ArrayList<>();
   private final List<Table> newTables = new ArrayList<>();
-  private final List<String> additions = new ArrayList<>();
-  private final List<String> removals = new ArrayList<>();
-  private final List<String> renames = new ArrayList<>();
+  private final List<Alteration> additions = new ArrayList<>();
+  private final List<Alteration> removals = new ArrayList<>();
+  private final List<Alteration> renames = new ArrayList<>();
   private final Map<Table, Map<String, String>> stagingNamesByTable = new HashMap<>();
 
   /** Reads the catalog, under the lock of the state. */
@@ -46,9 +49,9 @@ final class TableReplacement {
         planColumns(former, table, typesByColumn);
       }
     }
-    formerByName
-        .keySet()
-        .forEach(name -> removals.add("DROP TABLE IF EXISTS " + database.qualifyName(name)));
+    formerByName.keySet().stream()
+        .map(database::qualifyName)
+        .forEach(name -> removals.add(new Alteration(name, "DROP TABLE IF EXISTS " + name)));
   }
 
   /** Returns an empty map if the table does not exist. */
@@ -67,7 +70,6 @@ final class TableReplacement {
   }
 
   private void planColumns(Table former, Table table, Map<String, String> typesByColumn) {
-    String prefix = "ALTER TABLE " + database.qualifyName(table.name());
     Set<String> obsoleteNames = new HashSet<>();
     former.listSqlColumns().forEach(column -> obsoleteNames.add(column.name()));
     // An interrupted copy can have left some.
@@ -81,17 +83,34 @@ final class TableReplacement {
         name = STAGING_PREFIX + name;
         stagingNamesByTable.computeIfAbsent(table, _ -> new HashMap<>()).put(column.name(), name);
         renames.add(
-            "%s RENAME %s TO %s"
-                .formatted(prefix, Database.quote(name), Database.quote(column.name())));
+            createAlteration(
+                table,
+                "RENAME %s TO %s".formatted(Database.quote(name), Database.quote(column.name()))));
       }
       obsoleteNames.remove(name);
       if (!column.hasType(typesByColumn.get(name))) {
         additions.add(
-            "%s DROP IF EXISTS %2$s, ADD %2$s %3$s"
-                .formatted(prefix, Database.quote(name), column.type()));
+            createAlteration(
+                table,
+                "DROP IF EXISTS %1$s, ADD %1$s %2$s"
+                    .formatted(Database.quote(name), column.type())));
       }
     }
-    obsoleteNames.forEach(name -> removals.add(prefix + " DROP IF EXISTS " + Database.quote(name)));
+    obsoleteNames.forEach(
+        name -> removals.add(createAlteration(table, "DROP IF EXISTS " + Database.quote(name))));
+  }
+
+  private Alteration createAlteration(Table table, String action) {
+    String name = database.qualifyName(table.name());
+    return new Alteration(name, "ALTER TABLE " + name + " " + action);
+  }
+
+  private static List<String> listTables(List<Alteration> alterations) {
+    return alterations.stream().map(Alteration::table).distinct().toList();
+  }
+
+  private static List<String> listStatements(List<Alteration> alterations) {
+    return alterations.stream().map(Alteration::statement).toList();
   }
 
   /**
@@ -100,19 +119,19 @@ final class TableReplacement {
    */
   boolean addColumns() throws SQLException, InterruptedException {
     if (!removals.isEmpty()) {
-      List<String> rehearsal = new ArrayList<>(List.of("SAVEPOINT rehearsal"));
-      rehearsal.addAll(removals);
-      rehearsal.add("ROLLBACK TO rehearsal");
-      database.alterTables(rehearsal);
+      database.execute("SAVEPOINT rehearsal");
+      database.alterTables(listTables(removals), listStatements(removals));
+      database.execute("ROLLBACK TO rehearsal");
     }
-    database.alterTables(additions);
+    database.alterTables(listTables(additions), listStatements(additions));
     return !additions.isEmpty();
   }
 
-  /** Leaves all tables of the mapping, and that of the links, without a row. */
+  /** Leaves all tables of the mapping, and the mirror's own of the nodes, without a row. */
   void clearTables() throws SQLException {
     // Unlike TRUNCATE, this lets readers see the former rows until the copy commits.
     database.execute("DELETE FROM " + database.getLinksTable());
+    database.execute("DELETE FROM " + database.getSourceValuesTable());
     for (Table table : keptTables) {
       database.execute("DELETE FROM " + database.qualifyName(table.name()));
     }
@@ -133,8 +152,8 @@ final class TableReplacement {
 
   /** Also drops the former tables. Commit directly after it. */
   void removeFormerColumns() throws SQLException, InterruptedException {
-    List<String> statements = new ArrayList<>(removals);
-    statements.addAll(renames);
-    database.alterTables(statements);
+    List<Alteration> alterations = new ArrayList<>(removals);
+    alterations.addAll(renames);
+    database.alterTables(listTables(alterations), listStatements(alterations));
   }
 }

@@ -3,6 +3,7 @@ package io.nomadtree.mirror;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -14,7 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Reads and writes the rows of one table. A user's index or the database's encoding can reject a
- * cell that its type takes. Such a cell becomes NULL, like one that has no conversion.
+ * cell that its type takes. Such a cell becomes NULL, like one that has no conversion. If they
+ * reject the source values, those go to {@link Database#getSourceValuesTable}.
  *
  * @param columnNames maps the name of a column in the mapping to its present one
  */
@@ -65,10 +67,13 @@ record TableRows(
 
   /** Returns the values of each row, which are NULL past {@code maxBytes}, its size and its ID. */
   private List<@Nullable String[]> queryCells(List<String> ids, long maxBytes) throws SQLException {
-    List<String> texts =
-        table.listValueColumns().stream().map(column -> quote(column.name()) + "::text").toList();
+    List<String> texts = new ArrayList<>();
+    table.columns().forEach(column -> texts.add(quote(column.name()) + "::text"));
+    texts.add(
+        "coalesce(source_values, (SELECT source_values FROM %s WHERE id = sized.id AND table_name = '%s'))::text"
+            .formatted(database.getSourceValuesTable(), table.name()));
     String query =
-        "SELECT %s, \"row size\", id FROM (SELECT *, 0::bigint %s AS \"row size\" FROM %s WHERE id = ANY (?) OFFSET 0) sized"
+        "SELECT %s, \"row size\", id FROM (SELECT *, 0::bigint %s AS \"row size\" FROM %s sized WHERE id = ANY (?) OFFSET 0) sized"
             .formatted(
                 texts.stream()
                     .map(
@@ -92,11 +97,18 @@ record TableRows(
   }
 
   void updateRows(List<StoredRow> rows) throws SQLException {
+    if (rows.isEmpty()) {
+      return;
+    }
+    database.execute(
+        "DELETE FROM %s WHERE id = ANY (?) AND table_name = '%s'"
+            .formatted(database.getSourceValuesTable(), table.name()),
+        List.of(rows.stream().map(StoredRow::id).toList()));
     writeBatch(
         rows,
         this::sendUpdates,
         stored -> {
-          sendUpdates(List.of(new StoredRow(stored.id, stored.row.withholdCells(_ -> true))));
+          sendUpdates(List.of(new StoredRow(stored.id, stored.row.selectCells(_ -> false))));
           updateAcceptedCells(stored);
         });
   }
@@ -130,7 +142,7 @@ record TableRows(
   /** NULL would mean an unnamed node, so a name outside the database's encoding gets a "?". */
   private void insertWithoutCells(NewRow rejected) throws SQLException {
     NewRow bare =
-        new NewRow(rejected.id, rejected.positionCells, rejected.row.withholdCells(_ -> true));
+        new NewRow(rejected.id, rejected.positionCells, rejected.row.selectCells(_ -> false));
     if (!database.tryValues(() -> sendInsertions(List.of(bare), row -> row))) {
       List<@Nullable String> asciiCells = new ArrayList<>();
       for (String cell : bare.positionCells) {
@@ -140,18 +152,30 @@ record TableRows(
     }
   }
 
-  /** Adds one cell at a time to a row that is stored without any. */
+  /** Adds one cell at a time to a row that is stored without any, and then its source values. */
   private void updateAcceptedCells(StoredRow stored) throws SQLException {
     Set<Integer> acceptedIndexes = new HashSet<>();
     for (int index = 0; index < table.columns().size(); index++) {
       if (stored.row.getCell(index) != null) {
         acceptedIndexes.add(index);
-        Row partial = stored.row.withholdCells(other -> !acceptedIndexes.contains(other));
+        Row partial = stored.row.selectCells(acceptedIndexes::contains);
         if (!database.tryValues(() -> sendUpdates(List.of(new StoredRow(stored.id, partial))))) {
           acceptedIndexes.remove(index);
           listener.onUnconvertedValue(table, table.columns().get(index));
         }
       }
+    }
+    Row accepted = stored.row.withholdCells(index -> !acceptedIndexes.contains(index));
+    if (!database.tryValues(() -> sendUpdates(List.of(new StoredRow(stored.id, accepted))))) {
+      database.execute(
+          "INSERT INTO %s SELECT id, parent_id, '%s', (?)[1]::json FROM %s WHERE id = ANY (?)"
+              .formatted(
+                  database.getSourceValuesTable(),
+                  table.name(),
+                  database.qualifyName(table.name())),
+          List.of(
+              Collections.singletonList(accepted.getCell(table.columns().size())),
+              List.of(stored.id)));
     }
   }
 
