@@ -64,10 +64,7 @@ final class NetChange {
       NodeId node = effect.findRestructuredNode();
       if (write != null) {
         Cell cell = new Cell(NodeId.of(write.node()), write.field());
-        writesByCell.merge(
-            cell,
-            classifyWrite(effect.operation()),
-            (earlier, later) -> earlier == later ? later : FieldWrite.OVERWRITE);
+        writesByCell.merge(cell, classifyWrite(effect.operation()), NetChange::combineWrites);
       } else if (node != null) {
         restructured.add(node);
       } else if (effect.createdNode() != null) {
@@ -90,7 +87,11 @@ final class NetChange {
         hasAddition || replacesNode || operations.stream().anyMatch(NetChange::isMergeOrGuard);
   }
 
-  private static FieldWrite classifyWrite(Operation operation) {
+  static FieldWrite combineWrites(FieldWrite earlier, FieldWrite later) {
+    return earlier == later ? later : FieldWrite.OVERWRITE;
+  }
+
+  static FieldWrite classifyWrite(Operation operation) {
     return switch (operation.getKindCase()) {
       case ADD -> FieldWrite.ADDITION;
       case MAX, MIN -> FieldWrite.EXTREMUM;

@@ -62,6 +62,7 @@ final class RevertPlan {
       Supplier<@Nullable String> attempt) {}
 
   private final NetChange change;
+  private final ErasedValues erased;
   private final ServerDraft draft;
   private final RevertBase base;
   private final ChangeDetector detector;
@@ -80,8 +81,10 @@ final class RevertPlan {
   private List<Step> steps = new ArrayList<>();
 
   /** {@code draft} is on the tree of {@code base}. */
-  RevertPlan(NetChange change, ServerDraft draft, RevertBase base, RevertIds ids) {
+  RevertPlan(
+      NetChange change, ErasedValues erased, ServerDraft draft, RevertBase base, RevertIds ids) {
     this.change = change;
+    this.erased = erased;
     this.draft = draft;
     this.base = base;
     tree = base.getTree();
@@ -97,6 +100,7 @@ final class RevertPlan {
     if (change.hasAddition) {
       checkLaterMoves();
     }
+    erased.writesByCell.forEach(this::spareErasedWrite);
     planFields(node -> wasLive(node) && isLiveAfter(node), /* areAdditions= */ false);
     change.nodes.forEach(this::planNode);
     List<NodeId> ensuredNodes = listEnsuredNodes();
@@ -147,12 +151,23 @@ final class RevertPlan {
   private void planField(Cell cell, FieldWrite write) {
     Value previous = change.before.getValue(cell.node(), cell.name());
     Value written = change.after.getValue(cell.node(), cell.name());
-    Necessity necessity = write == FieldWrite.EXTREMUM ? Necessity.SEPARABLE : Necessity.REQUIRED;
     addStep(
         cell.node(),
         cell.name(),
-        Values.areIdentical(previous, written) ? Necessity.OPTIONAL : necessity,
+        Values.areIdentical(previous, written) ? Necessity.OPTIONAL : getNecessity(write),
         () -> revertField(cell, write, previous, written));
+  }
+
+  /** A field of a node that the commit has created or ended is reverted with that node. */
+  private void spareErasedWrite(Cell cell, FieldWrite write) {
+    NodeId node = change.copies.findPresentNode(cell.node());
+    if (isLiveAfter(node) && (wasLive(node) || node.isEnsured())) {
+      addStep(node, cell.name(), getNecessity(write), () -> "an erasure has removed the value");
+    }
+  }
+
+  private static Necessity getNecessity(FieldWrite write) {
+    return write == FieldWrite.EXTREMUM ? Necessity.SEPARABLE : Necessity.REQUIRED;
   }
 
   private static NodeFact createFieldFact(Cell cell, FieldWrite write) {
@@ -349,6 +364,9 @@ final class RevertPlan {
   }
 
   private @Nullable String recreateNode(NodeId node, Slot previous) {
+    if (erased.endedNodes.contains(node) && change.isIndivisible) {
+      return "an erasure has removed the node, or a value that the commit can have carried over";
+    }
     Slot slot = new Slot(findCounterpart(previous.parent()), previous.name());
     String obstacle = findObstacle(slot, null);
     if (obstacle != null) {

@@ -220,7 +220,8 @@ final class Reverts {
         return addFailure(result, "neither an erasure nor a change of the rules can be reverted");
       }
       ServerDraft draft = new ServerDraft(cluster, id, base.getTree());
-      RevertPlan plan = new RevertPlan(change, draft, base, ids);
+      RevertPlan plan =
+          new RevertPlan(change, new ErasedValues(cluster, record, change), draft, base, ids);
       RevertReport report = plan.appendOperations();
       report.addLists(result);
       operationCount += report.getOperationCount();

@@ -192,14 +192,53 @@ final class RevertScriptTest {
     createAccounts();
     commit(formatSet("/west/a", "price", "1"));
     JsonNode id = commit(formatSet("/west/a", "price", "2"));
-    NodeId original = NodeId.parse(readNode("/west/a").get("id").asText());
+    NodeId original = findId("/west/a");
     revert(commit("{'op':'delete','node':'/west/a'}"));
-    ErasureOperator operator = new ErasureOperator(simulation, cluster);
-    operator.awaitRewrite(operator.erase(original, "price"));
-    simulation.runFor(20_000);
+    erase(original, "price");
 
     assertThat(revert(id).get("outcome").textValue()).isEqualTo("unchanged");
     assertThat(readNode("/west/a").at("/fields/price").intValue()).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "balance"})
+  void sparesATransferWhosePayerIsErased(String field) {
+    createAccounts();
+    JsonNode id = commit(formatAdd("/ledger/a", -50), formatAdd("/ledger/b", 50));
+    erase(findId("/ledger/a"), field);
+
+    JsonNode result = revert(id);
+
+    assertThat(result.get("outcome").textValue()).isEqualTo("unchanged");
+    assertThat(result.get("spared").findValuesAsText("reason"))
+        .contains("an erasure has removed the value");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"'', unchanged", "balance, unchanged", "phone, reverted"})
+  void sparesAMergeThatHasCarriedAnErasedValue(String field, String expectedOutcome) {
+    createAccounts();
+    commit(formatAdd("/west/a", 50), formatSet("/west/a", "phone", "110"));
+    NodeId duplicate = findId("/west/a");
+    JsonNode id =
+        commit(
+            formatAdd("/west/b", 50),
+            "{'op':'merge','node':'/west/a','into':'/west/b','withChildren':true}");
+    erase(duplicate, field);
+
+    assertThat(revert(id).get("outcome").textValue()).isEqualTo(expectedOutcome);
+  }
+
+  /** An empty {@code field} stands for the subtree. */
+  private void erase(NodeId node, String field) {
+    ErasureOperator operator = new ErasureOperator(simulation, cluster);
+    operator.awaitRewrite(field.isEmpty() ? operator.erase(node) : operator.erase(node, field));
+    // A last check can begin another rewrite.
+    simulation.runFor(20_000);
+  }
+
+  private NodeId findId(String path) {
+    return NodeId.parse(readNode(path).get("id").asText());
   }
 
   /** Reverts the last {@code pageCount} commits, one on each page, after a dry run. */
