@@ -278,6 +278,33 @@ class AttachmentTest extends OfficeTestBase {
   }
 
   @Test
+  void erasureSparesRedirectedContentThatALiveCopyHas() throws Exception {
+    admin.commit("{'op':'insert','parent':'~/west','name':'former'}");
+    admin.commit("{'op':'insert','parent':'~/west','name':'duplicate'}");
+    String former = admin.getId("~/west/former");
+    String duplicate = admin.getId("~/west/duplicate");
+    Device rep = openDevice(west);
+    Saved saved =
+        save(rep, tx -> tx.attach(tx.ensure(NodeId.parse(former), "contract"), "photo", PHOTO));
+    admin.commit("{'op':'delete','node':'~/west/former'}");
+    syncAndUpload(rep);
+    admin.post(
+        "/v1/inbox/retry",
+        "{'transaction':'%s','redirects':{'%s':'%s'}}",
+        saved.transaction,
+        former,
+        duplicate);
+    admin.commit(
+        "{'op':'merge','node':'~/west/duplicate','into':'~/west/acme','withChildren':true}");
+
+    erase("'node':'" + duplicate + "'");
+
+    assertThat(download(west, saved.attachment)).isEqualTo(PHOTO);
+    erase("'node':'~/west/acme'");
+    assertThat(hasStoredObjects(saved.attachment)).isFalse();
+  }
+
+  @Test
   void erasureRemovesDismissedWorkBelowTheNodeAndSparesRetriedWork(@TempDir Path directory)
       throws Exception {
     Device rep = openDevice(west);

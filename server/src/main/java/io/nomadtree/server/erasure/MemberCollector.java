@@ -284,7 +284,8 @@ final class MemberCollector {
         .thenApply(
             attachments -> {
               attachments.stream()
-                  .filter(text -> members.containsKey(Attachment.parse(text).node()))
+                  // After a redirect, the value names the node of the first attempt.
+                  .filter(text -> !successors.contains(Attachment.parse(text).node()))
                   .forEach(erasure.getExclusionsBuilder()::addSharedAttachments);
               return new Members(createDocument(successors), predecessors, unknownFields);
             });
