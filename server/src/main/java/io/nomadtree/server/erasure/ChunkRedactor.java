@@ -252,7 +252,8 @@ final class ChunkRedactor {
     }
     // A later retry was redacted when it arrived, so the values that it still has are new.
     return isResolved || DecidedRedactor.isSubjectTo(redaction, record, base)
-        ? keepRemovals(record, DecidedRedactor.redact(redaction, record, redactor, isResolved))
+        ? keepRemovals(
+            record, DecidedRedactor.redact(redaction, origins, record, redactor, isResolved))
         : record;
   }
 

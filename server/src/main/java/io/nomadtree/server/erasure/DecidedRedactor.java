@@ -17,15 +17,19 @@ final class DecidedRedactor {
 
   /** {@code redactor} is that of {@code record}. See {@link TransactionRedactor#redact}. */
   static OutboxRecord redact(
-      Redaction redaction, OutboxRecord record, TransactionRedactor redactor, boolean isResolved) {
+      Redaction redaction,
+      WorkOrigins origins,
+      OutboxRecord record,
+      TransactionRedactor redactor,
+      boolean isResolved) {
     Verdict verdict = record.getVerdict();
     Transaction transaction = redactor.redact(isResolved);
     OutboxRecord.Builder result = record.toBuilder().setTransaction(transaction);
     // A later verdict was computed from the redacted transaction and tree.
     boolean canQuoteValue =
         !transaction.equals(record.getTransaction())
-            || (precedesErasure(redaction, record)
-                && redactor.namesErasedValue(verdict.getOperationIndex()));
+            || (precedesErasure(redaction, record) && redactor.canVerdictQuoteErasedData())
+            || origins.repeatsErasedError(redaction, record);
     if (record.hasVerdict() && canQuoteValue) {
       result.setVerdict(TransactionRedactor.redactVerdict(verdict));
     }

@@ -237,7 +237,11 @@ record UploadFilter(ErasureRegistry registry, ShardState state, ShardRouter rout
     long base = origins.findOriginBase(transaction).orElse(transaction.getBase());
     return DecidedRedactor.isSubjectTo(redaction, record, base)
         ? DecidedRedactor.redact(
-            redaction, record, origins.createRedactor(redaction, record), record.getIsResolved())
+            redaction,
+            origins,
+            record,
+            origins.createRedactor(redaction, record),
+            record.getIsResolved())
         : record;
   }
 }

@@ -77,6 +77,21 @@ record WorkOrigins(KeyValueStore store, TransactionStore transactions) {
         mapRetryTargets(record));
   }
 
+  /** A dependent's verdict has a copy of the error of the work that it needs. */
+  boolean repeatsErasedError(Redaction redaction, OutboxRecord record) {
+    return record.getVerdict().hasDependsOn()
+        && record.getVerdict().hasError()
+        && listRelatedFailures(record).stream()
+            .filter(related -> related.getVerdict().hasError())
+            .map(WorkOrigins::createRecord)
+            .filter(related -> related.getVerdict().getTimestamp() <= redaction.getThrough())
+            .anyMatch(
+                related ->
+                    related.getTransaction().getMetadata().getIsRedacted()
+                        || createRedactor(redaction, related, Set.of())
+                            .canVerdictQuoteErasedData());
+  }
+
   static OutboxRecord createRecord(StoredTransaction stored) {
     return OutboxRecord.newBuilder()
         .setTransaction(TransactionStore.parseTransaction(stored))

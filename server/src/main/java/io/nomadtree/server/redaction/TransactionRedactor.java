@@ -116,8 +116,32 @@ public final class TransactionRedactor {
     return result.build();
   }
 
+  /** Returns whether the verdict's own failure can quote an erased value or name. */
+  public boolean canVerdictQuoteErasedData() {
+    int index = verdict.getOperationIndex();
+    return namesErasedValue(index) || (verdict.hasError() && namesErasedNode(index));
+  }
+
+  /** An error can have the name or the path of any node that its operation acts on. */
+  private boolean namesErasedNode(int index) {
+    if (!redaction.isWhole() || index < 0 || index >= transaction.getOperationsCount()) {
+      return false;
+    }
+    Operation operation = transaction.getOperations(index);
+    return Stream.of(
+            getParent(operation),
+            operation.getMove().getNode(),
+            operation.getMove().getParent(),
+            operation.getMerge().getNode(),
+            operation.getMerge().getInto(),
+            operation.getDelete().getNode(),
+            operation.getExpectChildren().getNode())
+        .map(TransactionRedactor::toNode)
+        .anyMatch(node -> node != null && isMember(node));
+  }
+
   /** Returns whether an operation names an erased value, even one that it does not hold. */
-  public boolean namesErasedValue(int index) {
+  private boolean namesErasedValue(int index) {
     if (index < 0 || index >= transaction.getOperationsCount()) {
       return false;
     }

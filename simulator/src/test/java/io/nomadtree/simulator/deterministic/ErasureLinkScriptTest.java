@@ -8,9 +8,11 @@ import io.nomadtree.client.TransactionBuilder;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Placement;
 import io.nomadtree.core.TransactionIds;
+import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.FindTransactionsRequest;
 import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.protocol.VerdictStatus;
+import io.nomadtree.server.auth.Principal;
 import io.nomadtree.server.proto.ErasureDocument;
 import io.nomadtree.server.proto.StoredErasure;
 import io.nomadtree.server.redaction.Redaction;
@@ -56,6 +58,32 @@ class ErasureLinkScriptTest extends ErasureTestBase {
     complete(operator.erase(customer));
 
     assertThat(listCopies(store, NOTE)).isEmpty();
+  }
+
+  @Test
+  void removesANameFromTheErrorsOfAMoveAndOfItsDependent() {
+    NodeId[] east = new NodeId[1];
+    commit(office, tx -> east[0] = tx.insert(NodeId.ROOT, "east", Map.of(), Placement.SPREAD));
+    SimulatedDevice device =
+        addSubscriber(new Principal("ana", false, List.of("/"), List.of("/west"), List.of()));
+    device.getMonitor().getRecorder().allowError(ErrorCode.NOT_AUTHORIZED);
+    NodeId[] visit = new NodeId[1];
+    TransactionId move =
+        device
+            .getDevice()
+            .transact(
+                tx -> {
+                  visit[0] = tx.insert(bolt, "visit", Map.of());
+                  tx.move(customer, east[0]);
+                })
+            .id();
+    TransactionId dependent = device.getDevice().transact(tx -> tx.set(visit[0], "n", 1)).id();
+    assertThat(getVerdict(device, move).getError().getMessage()).contains(SECRET);
+    assertThat(getVerdict(device, dependent).getDependsOn()).isEqualTo(move);
+
+    complete(operator.erase(customer));
+
+    assertThat(listCopies(store, SECRET)).isEmpty();
   }
 
   @Test
