@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import io.nomadtree.client.Bounds;
+import io.nomadtree.client.Fallback;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Placement;
 import io.nomadtree.core.Resolutions;
@@ -17,6 +19,7 @@ import io.nomadtree.server.proto.StoredErasure;
 import io.nomadtree.server.restore.BackupLoader;
 import io.nomadtree.server.restore.Cut;
 import io.nomadtree.server.simulation.MemoryObjectStore;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -136,6 +139,32 @@ class ErasureRestoreScriptTest extends ErasureTestBase {
 
     assertThat(rep.getDevice().getRefusals()).isEmpty();
     assertThat(getFields(office, branch[0]).get("phone").getText()).isEqualTo("branch-phone");
+  }
+
+  @Test
+  void resendKeepsTheOutcomeOfAGuardOnAnErasedField() {
+    awaitBaseThrough(1);
+    long cut = commitAndArchive(office).getTimestamp();
+    List<NodeId> orders = new ArrayList<>();
+    for (int amount : List.of(4, 20)) {
+      commit(
+          rep,
+          tx -> {
+            orders.add(tx.insert(bolt, "", Map.of("status", "confirmed")));
+            Fallback hold = Fallback.set(orders.getLast(), "status", "hold");
+            tx.add(customer, "balance", -amount, Bounds.atLeast(0), hold);
+          });
+    }
+    commit(rep, tx -> tx.add(customer, "balance", -4, Bounds.atLeast(0)));
+    StoredErasure erasure = operator.awaitRewrite(operator.erase(customer, "balance"));
+
+    restoreToCut(cut);
+    complete(erasure);
+
+    assertThat(rep.getDevice().getRefusals()).isEmpty();
+    assertThat(orders)
+        .extracting(order -> getFields(office, order).get("status").getText())
+        .containsExactly("confirmed", "hold");
   }
 
   @Test
