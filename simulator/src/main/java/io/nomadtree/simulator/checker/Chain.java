@@ -112,6 +112,12 @@ final class Chain {
     return recovery != null && recovery.claim().getFallbackIndexesList().contains(appliedCount);
   }
 
+  /** Returns whether it is a resend whose claim has the outcome of each guard. */
+  boolean hasClaimedOutcomes() {
+    Recovery recovery = getRecovery();
+    return recovery != null && recovery.isResend() && !recovery.claim().getHasUnknownFallbacks();
+  }
+
   /** Returns whether the next operation passes by its new value, or by its node having ended. */
   boolean allowsRepetition() {
     return !isReplayed() && !isRecovered();

@@ -276,7 +276,10 @@ final class Evaluation {
             ? resolveNode(named, null, getPermission())
             : requireLive(named);
     Fact fact = Fact.ofField(node.getId(), field.field());
-    GuardFailure kind = field.checkValue(node.getField(field.field()).getValue());
+    GuardFailure kind =
+        operation.getIsErased() && chain.hasClaimedOutcomes()
+            ? null
+            : field.checkValue(node.getField(field.field()).getValue());
     if (kind == null && field.lacksPinnedTimestamp()) {
       readsHistory = true;
       kind =
