@@ -17,9 +17,21 @@ export interface Paging {
   readonly nextAfter: string | null | undefined;
 }
 
+/** The cursors of the pages visited so far, which the address holds in `after`. */
+export function useCursors() {
+  const { pageName, query } = useAddress();
+  const formatPageAddress = (cursors: string[]) =>
+    formatAddress(pageName, { ...query, after: cursors.map(encodeURIComponent).join() });
+  return {
+    cursors: query.after?.split(",").map(decodeName) ?? [],
+    setCursors: (cursors: string[]) => openAddress(formatPageAddress(cursors)),
+    formatPageAddress,
+  };
+}
+
 /**
- * Loads one page of the listing at `path`. The address holds the search, and in `after` the cursors
- * of the pages visited so far. A later page that has become empty gives way to the previous one.
+ * Loads one page of the listing at `path`. The address holds the search and the page. A later page that
+ * has become empty gives way to the previous one.
  */
 export function useListing<T extends { nextAfter: string | null; missingShards?: number[] }>(
   path: string,
@@ -28,9 +40,7 @@ export function useListing<T extends { nextAfter: string | null; missingShards?:
   search: AddressQuery,
 ) {
   const { pageName, query } = useAddress();
-  const cursors = query.after?.split(",").map(decodeName) ?? [];
-  const formatPageAddress = (pageCursors: string[]) =>
-    formatAddress(pageName, { ...query, after: pageCursors.map(encodeURIComponent).join() });
+  const { cursors, setCursors, formatPageAddress } = useCursors();
   const reply = useReply<T>(
     formatTarget(path, { ...search, after: cursors.at(-1), limit, partial: "true" }),
   );
@@ -44,11 +54,7 @@ export function useListing<T extends { nextAfter: string | null; missingShards?:
     }
   }, [isPastEnd, query.after]);
   const startSearch = (values: AddressQuery) => reloadAddress(formatAddress(pageName, values));
-  const paging: Paging = {
-    cursors,
-    setCursors: (pageCursors) => openAddress(formatPageAddress(pageCursors)),
-    nextAfter: data?.nextAfter,
-  };
+  const paging: Paging = { cursors, setCursors, nextAfter: data?.nextAfter };
   return {
     ...reply,
     isEmpty: isPastEnd && cursors.length === 0,

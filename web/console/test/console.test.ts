@@ -275,6 +275,7 @@ test("shows what a retry would overwrite, and keeps one card for all attempts", 
   await setPhone("second");
   await retryButton.click();
   await expectText(card.getByLabel("Conflicts of the retry"), "It overwrites second");
+  expect(await card.textContent()).not.toContain("A retry overwrites first");
   expect(await retryButton.isDisabled()).toBe(true);
 
   await setPhone("third");
@@ -989,13 +990,114 @@ test("creates an index, finds nodes by value in pages, and drops it", async () =
   await saveScreenshot("find");
   await loadAddress("find?index=console-code&min=0");
   await page.getByRole("button", { name: "Next" }).click();
-  await expect
-    .poll(() => page.getByLabel("Matches").getByRole("link").allTextContents())
-    .toEqual(["/find/n50"]);
+  await expect.poll(listMatches).toEqual(["/find/n50"]);
 
   await row.getByRole("button", { name: "Drop" }).click();
   await expectText(page.getByRole("status"), "Dropped console-code");
   await expect.poll(() => row.count()).toBe(0);
+  await expect.poll(listMatches).toEqual([]);
+});
+
+function listMatches(): Promise<string[]> {
+  return page.getByLabel("Matches").locator("th > a").allTextContents();
+}
+
+/** Inserts `/name/n0`, `/name/n1` and so on, and indexes their field `name`. */
+async function createIndexedNodes(name: string, fieldsOfNodes: object[]): Promise<void> {
+  const inserts = fieldsOfNodes.map((fields, index) =>
+    JSON.stringify({ op: "insert", parent: `/${name}`, name: `n${index}`, fields }),
+  );
+  await commitInOffice(`{"op":"insert","parent":"/","name":"${name}"},${inserts.join()}`);
+  await runListing("index", "create", name, "--path", `/${name}/*`, "--on", name);
+}
+
+test("a range of digits finds the numbers and then the texts, and keeps its page and path", async () => {
+  const values = [...Array.from({ length: 51 }, (_, index) => 10_000 + index), "10050", "20000"];
+  await createIndexedNodes(
+    "zip",
+    values.map((zip) => ({ zip })),
+  );
+
+  await loadAddress("find?index=zip&min=10000&max=10100");
+  await page.getByRole("button", { name: "Next" }).click();
+  await expect.poll(listMatches).toEqual(["/zip/n50", "/zip/n51"]);
+
+  await page.getByRole("link", { name: "/zip/n51" }).click();
+  await page.getByRole("region", { name: "Fields" }).waitFor();
+  await page.goBack();
+  await expect.poll(listMatches).toEqual(["/zip/n50", "/zip/n51"]);
+
+  await loadAddress("find?index=zip&min=10000&path=/zip/n52");
+  await submitSearch("From", "10001");
+  await expect.poll(() => page.url()).toContain("min=10001");
+  await expect.poll(listMatches).toEqual(["/zip/n52"]);
+});
+
+test("a match says that it shows only a part of its fields", async () => {
+  await createIndexedNodes("large", [{ large: 1 }]);
+  const writes = Array.from({ length: 20 }, (_, index) =>
+    JSON.stringify({
+      op: "set",
+      node: "/large/n0",
+      field: `f${index}`,
+      value: "x ".repeat(30_000),
+    }),
+  );
+  await commitInOffice(writes.join());
+
+  await loadAddress("find?index=large&equals=1");
+
+  await expectText(page.getByLabel("Matches"), "It has further fields");
+});
+
+test("the navigation fits a narrow screen, and the cards' content has a margin", async () => {
+  await setPhone("margin", "initial");
+  const [commit] = await runListing("history", "/console/margin");
+  await page.setViewportSize({ width: 360, height: 780 });
+  onTestFinished(() => page.setViewportSize({ width: 1180, height: 820 }));
+  const readLeftEdge = async (locator: Locator) => (await locator.boundingBox())?.x ?? NaN;
+
+  await loadAddress(`transactions?id=${String(commit?.transaction)}`);
+
+  const buttonEdge = await readLeftEdge(page.getByRole("button", { name: "Revert…" }));
+  expect(buttonEdge).toBe(await readLeftEdge(page.getByText("committed", { exact: true })));
+  expect(await page.evaluate(() => document.documentElement.scrollWidth)).toBe(360);
+  await openPage("Find");
+  expect(await readLeftEdge(page.getByRole("heading", { name: "Indexes" }))).toBe(buttonEdge);
+});
+
+async function attachFile(field: string, content: string): Promise<void> {
+  await page.getByLabel("Name of the attachment").fill(field);
+  const file = { name: "file.pdf", mimeType: "application/pdf", buffer: Buffer.from(content) };
+  await page.getByLabel("File to attach").setInputFiles(file);
+  await page.getByRole("button", { name: "Attach", exact: true }).click();
+}
+
+test("an attachment replaces a value after a confirmation, and only once it is stored", async () => {
+  await setPhone("attach", "555-0100");
+  await loadAddress("tree/console/attach");
+  await page.getByText("Attach a file").click();
+  const fields = page.getByRole("region", { name: "Fields" });
+  await page.route("**/v1/attachments/upload", (route) => route.fulfill({ status: 400 }));
+  const questions: string[] = [];
+  page.once("dialog", (dialog) => questions.push(dialog.message()));
+
+  await attachFile("phone", "%PDF-1.7 first");
+
+  await fields.getByRole("alert").waitFor();
+  await page.unrouteAll();
+  expect(await runListing("tree", "/console/attach")).toMatchObject([
+    { fields: { phone: "555-0100" } },
+  ]);
+  expect(questions.join()).toMatch(/Replace .* phone/);
+
+  await attachFile("phone", "%PDF-1.7 second");
+  await fields.getByRole("button", { name: "Open" }).click();
+  const download = page.waitForEvent("download");
+  await fields.getByRole("link", { name: "Save file" }).click();
+  expect(await readFile(await (await download).path(), "utf8")).toBe("%PDF-1.7 second");
+  expect((await download).suggestedFilename()).toBe("phone.pdf");
+  await expect.poll(() => page.locator("main img").count()).toBe(0);
 });
 
 test("reverts a transaction after a dry run that lists what it spares", async () => {
@@ -1015,6 +1117,19 @@ test("reverts a transaction after a dry run that lists what it spares", async ()
 
   await expectText(page.getByLabel("Revert"), "Reverted");
   expect(await runListing("tree", "/undo")).toMatchObject([{ fields: { a: 1, b: 3 } }]);
+  await expect
+    .poll(() => page.getByLabel("Current state").getByRole("row").allTextContents())
+    .toEqual(["a1", "b3"]);
+
+  await page.reload();
+  await page.getByText("reverted", { exact: true }).waitFor();
+  await page.getByRole("link", { name: "Open the revert" }).click();
+  await page.getByRole("heading", { name: /^revert / }).waitFor();
+  await page.getByRole("button", { name: "Revert…" }).click();
+  await page.getByRole("button", { name: "Confirm" }).click();
+  await expectText(page.getByLabel("Revert"), "Reverted");
+  await page.goBack();
+  await page.getByText("reverted and redone", { exact: true }).waitFor();
 });
 
 test("lists all of a revert, and asks again if its plan has changed", async () => {

@@ -1,8 +1,11 @@
 import type { Attachment } from "@nomadtree/sdk/attachments/attachment";
 import { useState } from "preact/hooks";
+import { findFileType } from "../../../site-support/file-type.js";
 import { useObjectUrl } from "../../../site-support/object-url.js";
+import { formatTarget } from "../api.js";
 import { attachFile, downloadAttachment } from "../attachments.js";
 import { useAction, type Notice } from "../hooks.js";
+import { loadNodePage } from "../node-pages.js";
 
 const SIZE_FORMAT = new Intl.NumberFormat("en", {
   notation: "compact",
@@ -24,12 +27,12 @@ export function AttachmentValue({ attachment }: { attachment: Attachment }) {
   return (
     <span class="attachment" title={attachment.value}>
       Attachment of {SIZE_FORMAT.format(attachment.size)}{" "}
-      {url === undefined ? (
+      {content === undefined ? (
         <button disabled={isRunning} onClick={() => runAction(load)}>
           Open
         </button>
       ) : (
-        <a href={url} download={attachment.field}>
+        <a href={url} download={formatFileName(attachment.field, content)}>
           Save file
         </a>
       )}
@@ -41,12 +44,29 @@ export function AttachmentValue({ attachment }: { attachment: Attachment }) {
   );
 }
 
+function formatFileName(field: string, content: Uint8Array): string {
+  const type = findFileType(content);
+  const suffix = type ? `.${type.extension}` : "";
+  return field.toLowerCase().endsWith(suffix) ? field : field + suffix;
+}
+
 export function AttachForm(props: { node: string; onCommit: (timestamp: string) => void }) {
   const { runAction, isRunning, notice } = useAction(() => undefined);
   const submit = async (form: HTMLFormElement) => {
     const values = new FormData(form);
     const field = (values.get("field") as string).trim();
-    props.onCommit(await attachFile(props.node, field, values.get("file") as File));
+    const { node } = props;
+    // The page can show an earlier snapshot.
+    const latest = await loadNodePage(formatTarget("/v1/nodes", { node, depth: 0 }));
+    const fields = new Map(Object.entries(latest.nodes[0]?.fields ?? {}));
+    const value = fields.get(field) ?? null;
+    if (
+      value === null ||
+      confirm(`Replace the current value of the field ${field} with this file?`)
+    ) {
+      const target = { node, field, value, base: latest.timestamp };
+      props.onCommit(await attachFile(target, values.get("file") as File));
+    }
     return undefined;
   };
   return (

@@ -1,8 +1,10 @@
-import { useEffect, useState } from "preact/hooks";
+import { useEffect } from "preact/hooks";
 import { formatAddress, reloadAddress, type AddressQuery } from "../address.js";
-import { formatTarget, isAdministrator, requestText } from "../api.js";
+import { isAdministrator, requestText } from "../api.js";
 import { useAction, useReply } from "../hooks.js";
-import type { Index, IndexList, MatchPage } from "../replies.js";
+import { useCursors } from "../listing.js";
+import { hasAmbiguousBounds, loadMatchPage } from "../match-pages.js";
+import type { Index, IndexList } from "../replies.js";
 import {
   Badge,
   FieldTable,
@@ -14,9 +16,15 @@ import {
   Timestamp,
 } from "./controls.js";
 
-const PAGE_SIZE = 50;
 const BUILD_POLL_MILLIS = 500;
-const CONDITION_LABELS = { equals: "Equals", prefix: "Starts with", min: "From", max: "To" };
+const CONDITION_LABELS = {
+  equals: "Equals",
+  prefix: "Starts with",
+  min: "From",
+  max: "To",
+  path: "Below the path",
+};
+const VALUE_TYPES = ["text", "number", "boolean", "reference"];
 const DEFINITION_LABELS = {
   name: "Index name",
   path: "Path pattern",
@@ -34,6 +42,7 @@ export function FindPage({ query }: { query: AddressQuery }) {
     const timer = isBuilding ? setTimeout(reload, BUILD_POLL_MILLIS) : undefined;
     return () => clearTimeout(timer);
   }, [data]);
+  const index = data?.indexes.find(({ name }) => name === query.index);
   const sendChange = (action: string, body: object, text: string) =>
     runAction(async () => {
       await requestText(`/v1/indexes/${action}`, { ...body, version: data?.version });
@@ -68,15 +77,28 @@ export function FindPage({ query }: { query: AddressQuery }) {
                 </option>
               ))}
             </select>
+            <select name="type" aria-label="Type">
+              <option value="">Any type</option>
+              {VALUE_TYPES.map((type) => (
+                <option key={type} selected={type === query.type}>
+                  {type}
+                </option>
+              ))}
+            </select>
           </SearchForm>
         )}
       </div>
       <NoticeBanner notice={notice} />
-      {query.index !== undefined && <Matches query={query} />}
+      {query.index !== undefined && data && (
+        // The key repeats the query when its index is dropped, replaced or ready.
+        <Matches key={JSON.stringify([index])} query={query} />
+      )}
       <ReplyState data={data} error={error} />
       {data && (
         <fieldset class="card" disabled={isRunning}>
-          <h2>Indexes</h2>
+          <header>
+            <h2>Indexes</h2>
+          </header>
           <IndexTable list={data} onDrop={dropIndex} />
           {isAdministrator() && (
             <SearchForm labels={DEFINITION_LABELS} buttonText="Create" onSearch={createIndex} />
@@ -94,30 +116,45 @@ function splitList(text = ""): string[] {
     .filter(Boolean);
 }
 
-/** A page token expires with its snapshot, so the address does not hold it. */
 function Matches({ query }: { query: AddressQuery }) {
-  const [pageTokens, setPageTokens] = useState<string[]>([]);
-  const pageToken = pageTokens.at(-1);
-  const { data, error } = useReply<MatchPage>(
-    formatTarget("/v1/query", { ...(pageToken ? { pageToken } : query), limit: PAGE_SIZE }),
+  const { cursors, setCursors } = useCursors();
+  const pageToken = cursors.at(-1);
+  const search = { ...query, after: undefined };
+  const { data, error } = useReply(JSON.stringify([search, pageToken]), () =>
+    loadMatchPage(search, pageToken),
   );
   return (
     <>
       <ReplyState data={data} error={error} />
       {data && (
         <section class="card" aria-label="Matches">
-          <h2>
-            Matches at <Timestamp value={data.timestamp} />
-          </h2>
+          <header>
+            <h2>
+              Matches at <Timestamp value={data.timestamp} />
+            </h2>
+            {hasAmbiguousBounds(query) && (
+              <span class="muted">
+                First the numbers, then the texts, which are compared character by character.
+              </span>
+            )}
+          </header>
           <table>
             <tbody>
-              {data.matches.map(({ id, path, fields }) => (
+              {data.matches.map(({ id, path, fields, hasMoreFields }) => (
                 <tr key={id}>
                   <th>
                     <NodeLink id={id}>{path}</NodeLink>
                   </th>
                   <td>
                     <FieldTable fields={fields} />
+                    {hasMoreFields && (
+                      <p class="empty">
+                        It has further fields.{" "}
+                        <NodeLink id={id} timestamp={data.timestamp}>
+                          Show all
+                        </NodeLink>
+                      </p>
+                    )}
                   </td>
                 </tr>
               ))}
@@ -134,7 +171,7 @@ function Matches({ query }: { query: AddressQuery }) {
           )}
         </section>
       )}
-      <Pager cursors={pageTokens} setCursors={setPageTokens} nextAfter={data?.nextPageToken} />
+      <Pager cursors={cursors} setCursors={setCursors} nextAfter={data?.nextPageToken} />
     </>
   );
 }

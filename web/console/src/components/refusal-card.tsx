@@ -26,6 +26,7 @@ export function RefusalCard({ refusal, onResolve }: { refusal: Refusal; onResolv
   const endedNode = useEndedNode(refusal, findFailedOperation(refusal));
   const redirects = endedNode !== null && replacement !== "" ? { [endedNode]: replacement } : {};
   const conflicts = trial?.conflicts?.filter((each) => each.transaction === transaction) ?? [];
+  const hasNewerValue = conflicts.some((each) => each.operationIndex === verdict.operationIndex);
 
   // A consent covers only the snapshot that the card shows, and only with the same amendments.
   const retry = () =>
@@ -63,7 +64,7 @@ export function RefusalCard({ refusal, onResolve }: { refusal: Refusal; onResolv
           {verdict.conflictingIndexes.join(", ")}.
         </p>
       )}
-      {verdict.foundValue !== undefined && (
+      {verdict.foundValue !== undefined && !hasNewerValue && (
         <p>
           A retry overwrites <FieldValue value={verdict.foundValue} />
         </p>

@@ -2,27 +2,36 @@ import { useState } from "preact/hooks";
 import { requestJson } from "../api.js";
 import { useAction } from "../hooks.js";
 import type { RevertResult } from "../replies.js";
-import { ErrorBanner, NodeLink, TransactionLink } from "./controls.js";
+import { ErrorBanner, NodeLink } from "./controls.js";
 import { OperationText } from "./operation-text.js";
 
 /** Reverses a committed transaction, after a dry run that the user confirms. */
-export function RevertAction({ transaction }: { transaction: string }) {
+export function RevertAction(props: {
+  transaction: string;
+  isReverted: boolean;
+  onRevert: () => void;
+}) {
+  const { transaction } = props;
   const [result, setResult] = useState<RevertResult>();
   const { runAction, isRunning, notice } = useAction(() => undefined);
   const sendRequest = (dryRun: boolean) =>
     runAction(async () => {
       const body = { transaction, dryRun, plan: dryRun ? undefined : result?.plan };
-      setResult((await requestJson<{ results: RevertResult[] }>("/v1/revert", body)).results[0]);
+      const [reply] = (await requestJson<{ results: RevertResult[] }>("/v1/revert", body)).results;
+      setResult(reply);
+      if (reply?.revert) {
+        props.onRevert();
+      }
       return undefined;
     });
   const awaitsConfirmation =
     result?.outcome === "planChanged" || (result?.outcome === "reverted" && result.revert === null);
   return (
-    <section aria-label="Revert">
+    <section class="revert" aria-label="Revert">
       <ErrorBanner text={notice?.text} />
       {result && <ResultText result={result} />}
       <div class="buttons">
-        {result === undefined && (
+        {result === undefined && !props.isReverted && (
           <button disabled={isRunning} onClick={() => sendRequest(true)}>
             Revert…
           </button>
@@ -53,8 +62,7 @@ function ResultText({ result }: { result: RevertResult }) {
   return (
     <>
       <p>
-        <b>{summaries[outcome]}</b>{" "}
-        {revert !== null && <TransactionLink id={revert}>Open the revert</TransactionLink>}
+        <b>{summaries[outcome]}</b>
       </p>
       {operations.map((operation, index) => (
         <OperationText key={index} operation={operation} isCommitted={revert !== null} />

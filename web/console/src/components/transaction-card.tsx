@@ -2,8 +2,10 @@ import { useState } from "preact/hooks";
 import { formatAddress } from "../address.js";
 import { isAdministrator } from "../api.js";
 import { explainFailure } from "../explanations.js";
+import { useReply } from "../hooks.js";
 import { useTransaction } from "../listing.js";
 import type { Operation, TransactionEvent } from "../replies.js";
+import { listReverts } from "../reverts.js";
 import { Badge, Timestamp, TransactionLink } from "./controls.js";
 import { CurrentState } from "./current-state.js";
 import { OperationText } from "./operation-text.js";
@@ -29,12 +31,18 @@ export function TransactionCard({ event }: { event: TransactionEvent }) {
   const emptyResolution = findEmptyResolution(event);
   const nodeIds = listMainNodes(operations);
   const [visibleCount, setVisibleCount] = useState(OPERATIONS_PER_PAGE);
+  const reverts = useReply(event.transaction, async (id) => (isCommitted ? listReverts(id) : []));
+  const [revert] = reverts.data ?? [];
+  const isRedone = (reverts.data ?? []).length % 2 === 0;
   return (
     <article class="card transaction">
       <header>
         <Badge tone={emptyResolution?.tone ?? TONES[verdict.status]}>
           {emptyResolution?.badge ?? verdict.status}
         </Badge>
+        {revert !== undefined && (
+          <Badge tone="warning">{isRedone ? "reverted and redone" : "reverted"}</Badge>
+        )}
         <h2>
           {metadata.label ?? "Transaction"} {metadata.businessKey}
         </h2>
@@ -58,6 +66,15 @@ export function TransactionCard({ event }: { event: TransactionEvent }) {
           {verdict.conflict && <FailureSides refusal={event} />}
         </>
       )}
+      {revert !== undefined && (
+        <p>
+          A later transaction has reversed it, except for any changes that it spared.{" "}
+          <TransactionLink id={revert}>Open the revert</TransactionLink>
+        </p>
+      )}
+      {reverts.error !== undefined && (
+        <p class="muted">It is unknown whether it has been reverted. {reverts.error}</p>
+      )}
       {verdict.firstCommitTimestamp !== undefined && (
         <p>
           A restore lost its first commit, at <Timestamp value={verdict.firstCommitTimestamp} />.
@@ -66,7 +83,7 @@ export function TransactionCard({ event }: { event: TransactionEvent }) {
         </p>
       )}
       {nodeIds.slice(0, MAX_SHOWN_NODE_COUNT).map((id) => (
-        <CurrentState key={id} id={id} />
+        <CurrentState key={[id, revert].join()} id={id} />
       ))}
       {operations.length === 0 ? (
         <p class="muted">
@@ -92,7 +109,11 @@ export function TransactionCard({ event }: { event: TransactionEvent }) {
         </details>
       )}
       {isCommitted && operations.length > 0 && isAdministrator() && (
-        <RevertAction transaction={event.transaction} />
+        <RevertAction
+          transaction={event.transaction}
+          isReverted={revert !== undefined}
+          onRevert={reverts.reload}
+        />
       )}
     </article>
   );

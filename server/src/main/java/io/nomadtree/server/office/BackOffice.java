@@ -89,6 +89,9 @@ public final class BackOffice {
         createGatedEndpoint(
             "POST /v1/revert",
             (cluster, request) -> Reverts.revertPage(cluster, request, idempotencyKeys)),
+        createEndpoint(
+            "GET /v1/revert/find",
+            (cluster, request) -> RevertLookup.findRevert(cluster, request, idempotencyKeys)),
         createEndpoint("GET /v1/inbox", TransactionListing::listInbox),
         createGatedEndpoint(
             "POST /v1/inbox/retry",
