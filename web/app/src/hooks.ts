@@ -3,13 +3,17 @@ import { createContext } from "preact";
 import { useContext, useEffect, useLayoutEffect, useMemo, useState } from "preact/hooks";
 import { formatError } from "../../site-support/errors.js";
 import { listCurrentNotices, NOTICES_NAME, type Notice } from "./notices.js";
+import { getCurrentMonth, type Month } from "./sales.js";
 import type { Session } from "./session.js";
 import { useStoredState } from "./stored-state.js";
 import { listFailedWork } from "./work.js";
 
 /** Longer than the interval of a double tap. */
 const INPUT_DELAY_MILLIS = 1000;
+/** One timer for the month's end would miss a change of the clock or the zone, and a sleep. */
+const MONTH_POLL_MILLIS = 1000;
 
+export const SyncStateContext = createContext<SyncStatus["state"]>("connecting");
 export const SessionContext = createContext<Session | undefined>(undefined);
 
 export function useSession(): Session {
@@ -34,6 +38,18 @@ export function useLiveQuery<T>(query: Query<T>, inputs: readonly unknown[] = []
     [current],
   );
   return current.result;
+}
+
+export function useCurrentMonth(): Month {
+  const [month, setMonth] = useState(getCurrentMonth);
+  useEffect(() => {
+    const timer = setInterval(() => {
+      const current = getCurrentMonth();
+      setMonth((former) => (former.min === current.min ? former : current));
+    }, MONTH_POLL_MILLIS);
+    return () => clearInterval(timer);
+  }, []);
+  return month;
 }
 
 /** Returns the work that is only saved, the work that needs attention, and the notices. */

@@ -3,11 +3,14 @@
  * must outlast the page that has started it, and the app itself.
  */
 import { formatError } from "../../site-support/errors.js";
+import { findFileType } from "../../site-support/file-type.js";
 import { addPhoto, type Account } from "./sales.js";
 import type { Session } from "./session.js";
 import { listStoredNames, readStoredState, writeStoredState } from "./stored-state.js";
 
 const NAME_PREFIX = "photo/";
+
+const spaceRetriesByName = new Map<string, () => Promise<void>>();
 
 interface PhotoSave {
   readonly accountTitle: string;
@@ -21,23 +24,56 @@ export function listPhotoSaves(repName: string): (PhotoSave & { readonly name: s
     .map((name) => ({ ...(readStoredState(repName, name) as PhotoSave), name }));
 }
 
-/** It holds a lock with the name of its `PhotoSave`, which the browser releases with the tab. */
-export async function savePhoto({ device, repName }: Session, account: Account, file: File) {
+/** Returns a function that frees space and repeats the save `name`, if this tab has its file. */
+export function findSpaceRetry(name: string): (() => Promise<void>) | undefined {
+  return spaceRetriesByName.get(name);
+}
+
+export function discardPhotoSave(repName: string, name: string): void {
+  spaceRetriesByName.delete(name);
+  writeStoredState(repName, name, undefined);
+}
+
+export function savePhoto(session: Session, account: Account, file: File): Promise<void> {
+  const { device, repName } = session;
   const name = NAME_PREFIX + crypto.randomUUID();
   const save = { accountTitle: account.title };
-  writeStoredState(repName, name, save);
-  await navigator.locks.request(name, async () => {
-    try {
-      const content = new Uint8Array(await file.arrayBuffer());
-      await device.transact((tx) => addPhoto(tx, account.id, content, repName));
-      writeStoredState(repName, name, undefined);
-    } catch (error) {
-      writeStoredState(repName, name, {
-        ...save,
-        failure: `was not saved: ${formatError(error)}.`,
-      });
-    }
-  });
+  const attemptSave = async (freesSpace: boolean) => {
+    spaceRetriesByName.delete(name);
+    writeStoredState(repName, name, save);
+    // The browser releases this lock with the tab, which shows that the save was interrupted.
+    await navigator.locks.request(name, async () => {
+      try {
+        const content = await readImage(file);
+        if (freesSpace) {
+          await device.deleteStoredAttachments();
+        }
+        await device.transact((tx) => addPhoto(tx, account.id, content, repName));
+        writeStoredState(repName, name, undefined);
+      } catch (error) {
+        if (isOverQuota(error)) {
+          spaceRetriesByName.set(name, () => attemptSave(true));
+        }
+        const failure = `was not saved: ${formatError(error)}.`;
+        writeStoredState(repName, name, { ...save, failure });
+      }
+    });
+  };
+  return attemptSave(false);
+}
+
+async function readImage(file: File): Promise<Uint8Array> {
+  const content = new Uint8Array(await file.arrayBuffer());
+  if (!findFileType(content)?.isImage) {
+    throw new Error(`${file.name} is not an image`);
+  }
+  return content;
+}
+
+function isOverQuota(error: unknown): boolean {
+  return (
+    error instanceof Error && (error.name === "QuotaExceededError" || isOverQuota(error.cause))
+  );
 }
 
 /** Records a failure for each save whose tab has closed. */

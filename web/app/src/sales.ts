@@ -126,10 +126,24 @@ export function listOrders(reader: TreeReader, account: NodeId): Order[] {
   return listNewestFirst(reader, account, "orders").map((node) => toOrder(reader, node));
 }
 
-/** Counts and sums the orders of all accounts in `month`, which is "YYYY-MM" in UTC. */
-export function sumMonth(reader: TreeReader, month: string) {
+/** The first and the last millisecond of a month, in the format of an entry's `time`. */
+export interface Month {
+  readonly min: string;
+  readonly max: string;
+}
+
+/** Returns the month in the tablet's time zone, in which the app shows all times. */
+export function getCurrentMonth(): Month {
+  const now = new Date();
+  const start = new Date(now.getFullYear(), now.getMonth());
+  const nextStart = new Date(now.getFullYear(), now.getMonth() + 1);
+  return { min: start.toISOString(), max: new Date(nextStart.getTime() - 1).toISOString() };
+}
+
+/** Counts and sums the orders of all accounts in `month`. */
+export function sumMonth(reader: TreeReader, month: Month) {
   const [totals] = reader.queryTotals("/sales/accounts/*/orders/*", {
-    where: [{ field: "time", prefix: month }],
+    where: [{ field: "time", ...month }],
     sum: { total: "total" },
   });
   return { count: totals?.count, total: totals?.invalidCount ? undefined : totals?.sums.total };

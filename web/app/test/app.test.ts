@@ -1355,3 +1355,86 @@ test("the monthly total follows an order that is only saved on the tablet", asyn
   await rep.placeOrder({ "Monthly beans": 3 });
   await expect.poll(readTotal).toEqual([cents + 3000, count + 1]);
 });
+
+test("the monthly total follows the tablet's calendar", async () => {
+  await createAccount("Portland Diner");
+  await createProduct("Portland beans", 100);
+  const rep = await openRepAtAccount("ana", "Portland Diner");
+  await rep.setOnline(false);
+  const devTools = await rep.context.newCDPSession(rep.page);
+  await devTools.send("Emulation.setTimezoneOverride", { timezoneId: "America/Los_Angeles" });
+  await rep.page.clock.install({ time: "2020-01-31T15:00:00-08:00" });
+  await rep.page.reload();
+
+  await rep.placeOrder({ "Portland beans": 1 });
+  await rep.page.clock.fastForward("01:30:00");
+  await rep.placeOrder({ "Portland beans": 2 });
+  await rep.page.getByText("This month: $30.00 in 2 orders").waitFor();
+
+  await rep.page.clock.fastForward("08:00:00");
+  await rep.page.getByText("This month: $0.00 in 0 orders").waitFor();
+});
+
+test("a refused photo is on its card, and its discard promises no secrecy", async () => {
+  const title = "Fotoatelier-Donaudampfschifffahrtsgesellschaftskapitänswitwe & Söhne Limited";
+  await createAccount(title);
+  const rep = await openRepAtAccount("ana", title);
+  await rep.setOnline(false);
+  await rep.takePhoto();
+  await rep.waitForTopBar("1 photo to send");
+  await commitInOffice((tx) => tx.delete(tx.resolve(`/sales/accounts/${title}`)));
+  await rep.setOnline(true);
+  await rep.waitForTopBar("1 needs attention");
+  await rep.openOutbox();
+
+  await rep.findCard(title).getByAltText("Photo of the visit").waitFor();
+  await rep.saveScreenshot("refused-photo");
+  const questions: string[] = [];
+  rep.page.once("dialog", (dialog) => {
+    questions.push(dialog.message());
+    void dialog.accept();
+  });
+  await rep.pressButton("Discard");
+  await rep.waitForTopBar("All committed");
+  expect(questions.join()).toContain("The office keeps what it has received");
+});
+
+test("a photo that cannot be downloaded blames the network only offline", async () => {
+  await createAccount("Gallery Diner");
+  await commitInOffice((tx) => {
+    const notes = tx.ensure(tx.resolve("/sales/accounts/Gallery Diner"), "notes");
+    tx.attach(tx.insert(notes, "photo"), "photo", randomBytes(10));
+  });
+  const rep = await openRepAtAccount("ana", "Gallery Diner");
+  await rep.context.route("**/v1/attachments/download", (route) => route.fulfill({ status: 503 }));
+  await rep.page.clock.install();
+  await rep.page.reload();
+  await rep.waitForTopBar("Online");
+
+  const request = rep.context.waitForEvent("request", (each) => each.url().endsWith("/download"));
+  await rep.pressButton("Show photo");
+  await request;
+  await rep.page.clock.fastForward(10_000);
+  await rep.main.getByText("The office's server did not send the photo").waitFor();
+
+  await rep.setOnline(false);
+  await rep.pressButton("Show photo");
+  await rep.main.getByText("Showing this photo needs a network").waitFor();
+});
+
+test("a detail of several lines stays below its label", async () => {
+  await createAccount("Narrow Diner");
+  const rep = await openRepAtAccount("ana", "Narrow Diner");
+  await rep.setOnline(false);
+  await rep.page.setViewportSize({ width: 360, height: 780 });
+  await rep.editPhone("Ask for Maria at the front desk, before noon");
+
+  const gap = await rep.page.getByRole("button", { name: "Edit phone" }).evaluate((button) => {
+    const text = document.createRange();
+    text.selectNodeContents(button);
+    const label = button.previousElementSibling?.getBoundingClientRect();
+    return text.getBoundingClientRect().top - (label?.bottom ?? NaN);
+  });
+
+  expect(gap).toBeGreaterThan(-2);
+});

@@ -1,5 +1,4 @@
 /** Photos and a sign-out on a tablet whose storage is full or fails. */
-import { randomBytes } from "node:crypto";
 import { afterAll, beforeAll, expect, test } from "vitest";
 import { startDemo, type Demo } from "../../test-support/demo.js";
 import { Rep } from "./rep.js";
@@ -20,11 +19,6 @@ async function openOfflineRep(quotaSize?: number): Promise<Rep> {
   return rep;
 }
 
-function takePhoto(rep: Rep, byteCount: number): Promise<void> {
-  const file = { name: "photo.jpg", mimeType: "image/jpeg", buffer: randomBytes(byteCount) };
-  return rep.page.getByLabel("Take photo").setInputFiles(file);
-}
-
 /** Makes each save wait for the event "resume". */
 function suspendSaves(rep: Rep): Promise<void> {
   return rep.page.evaluate(async () => {
@@ -43,7 +37,7 @@ function resumeSaves(rep: Rep): Promise<unknown> {
 
 test("a sign-out erases the accounts although photos fill the storage, and keeps those", async () => {
   const rep = await openOfflineRep(18_000_000);
-  await takePhoto(rep, 9_000_000);
+  await rep.takePhoto(9_000_000);
   await rep.waitForTopBar("1 photo to send");
 
   await rep.signOut();
@@ -54,7 +48,7 @@ test("a sign-out erases the accounts although photos fill the storage, and keeps
     .fill(/ana: (http\S+)/.exec(demo.output)?.[1] ?? "");
   await rep.pressButton("Sign in");
   await rep.waitForTopBar("1 photo to send");
-  expect(await rep.page.getByRole("navigation").innerText()).not.toContain("Café Solstice");
+  expect(await rep.page.getByRole("navigation").innerText()).not.toMatch(/Solstice|This month/);
   await rep.setOnline(true);
   await rep.waitForTopBar("All committed");
 });
@@ -76,7 +70,7 @@ test("a sign-out that cannot erase the accounts hides them, and says so", async 
 test("a photo that does not fit is reported after the rep has left its page", async () => {
   const rep = await openOfflineRep(12_000_000);
   await suspendSaves(rep);
-  await takePhoto(rep, 8_000_000);
+  await rep.takePhoto(8_000_000);
   await rep.openOutbox();
 
   await resumeSaves(rep);
@@ -89,8 +83,8 @@ test("a photo that does not fit is reported after the rep has left its page", as
 test("a photo that is taken during the save of another is saved too", async () => {
   const rep = await openOfflineRep();
   await suspendSaves(rep);
-  await takePhoto(rep, 1000);
-  await takePhoto(rep, 2000);
+  await rep.takePhoto(1000);
+  await rep.takePhoto(2000);
 
   await resumeSaves(rep);
 
@@ -100,10 +94,38 @@ test("a photo that is taken during the save of another is saved too", async () =
 test("a photo whose save a reload has interrupted is reported", async () => {
   const rep = await openOfflineRep();
   await suspendSaves(rep);
-  await takePhoto(rep, 1000);
+  await rep.takePhoto(1000);
   await rep.waitForTopBar("Saving a photo");
 
   await rep.page.reload();
 
   await rep.page.getByText("A photo for Café Solstice may not be saved").waitFor();
+});
+
+test("a rep makes room for a photo by removing those that the office has", async () => {
+  const rep = await openOfflineRep(18_000_000);
+  await rep.takePhoto(9_000_000);
+  await rep.waitForTopBar("1 photo to send");
+  await rep.setOnline(true);
+  await rep.waitForTopBar("All committed");
+  await rep.setOnline(false);
+  await rep.takePhoto(1000);
+  await rep.waitForTopBar("1 photo to send");
+
+  await rep.takePhoto(9_000_000);
+  await rep.pressButton("Remove sent photos and save");
+
+  await rep.waitForTopBar("2 photos to send");
+  expect(await rep.page.getByRole("alert").count()).toBe(0);
+  await rep.setOnline(true);
+  await rep.waitForTopBar("All committed");
+});
+
+test("a text file with the name of an image is not saved as a photo", async () => {
+  const rep = await openOfflineRep();
+  const file = { name: "notes.jpg", mimeType: "image/jpeg", buffer: Buffer.from("Buy milk") };
+
+  await rep.page.getByLabel("Take photo").setInputFiles(file);
+
+  await rep.page.getByText("was not saved: notes.jpg is not an image").waitFor();
 });

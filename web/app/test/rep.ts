@@ -1,8 +1,12 @@
+import { randomBytes } from "node:crypto";
+import { readFileSync } from "node:fs";
 import { rm } from "node:fs/promises";
 import type { BrowserContext, Locator, Page } from "playwright-core";
 import { expect, onTestFinished } from "vitest";
 import { launchChromium, saveScreenshots } from "../../test-support/chromium.js";
 import { createTemporaryDirectory } from "../../test-support/cluster.js";
+
+const ICON = readFileSync(new URL("../public/icon.png", import.meta.url));
 
 /** A rep with a browser of their own, who uses only what the screen shows. */
 export class Rep {
@@ -150,6 +154,13 @@ export class Rep {
     await this.page.getByLabel("New note").pressSequentially(text);
     await this.pressButton("Save note");
     await this.main.getByRole("article").getByText(text).waitFor();
+  }
+
+  /** Takes an image with `paddingByteCount` random bytes after its end. */
+  takePhoto(paddingByteCount = 0): Promise<void> {
+    const buffer = Buffer.concat([ICON, randomBytes(paddingByteCount)]);
+    const file = { name: "photo.png", mimeType: "image/png", buffer };
+    return this.page.getByLabel("Take photo").setInputFiles(file);
   }
 
   /** Changes one byte in the middle of the stored transaction of `repName` with that `sequence`. */

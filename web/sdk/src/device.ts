@@ -161,6 +161,15 @@ export class Device {
     return this.#attachments.listPending();
   }
 
+  /**
+   * Frees space: deletes the copies of the attachments that the server has stored, without waiting
+   * for the backups. It keeps those of unresolved work. The device can then no longer upload them
+   * again after a restore.
+   */
+  deleteStoredAttachments(): Promise<void> {
+    return this.#runAsSubject(() => this.#local.outbox.attachments.releaseStored(Infinity));
+  }
+
   /** Returns the device's own copy if it has one, and otherwise downloads the content. */
   async readAttachment(
     attachment: Attachment | string,

@@ -4,7 +4,14 @@ import { formatError } from "../../../site-support/errors.js";
 import { useRoute } from "../../../site-support/route.js";
 import { useOrphanedDrafts } from "../drafts.js";
 import { formatMoney } from "../format.js";
-import { useAutoSync, useLiveQuery, useOutbox, useSession } from "../hooks.js";
+import {
+  SyncStateContext,
+  useAutoSync,
+  useCurrentMonth,
+  useLiveQuery,
+  useOutbox,
+  useSession,
+} from "../hooks.js";
 import { listPhotoSaves } from "../photo-saves.js";
 import { listAccounts, sumMonth, type Account } from "../sales.js";
 import { hasExpiredToken } from "../session.js";
@@ -30,27 +37,29 @@ export function App({ onSignOut }: { onSignOut: () => void }) {
   const account = section ? accounts.find(({ id }) => id === accountId) : startAccount;
   const AccountContent = subpage === "order" ? OrderPage : AccountPage;
   return (
-    <div class={section ? "app has-page" : "app"}>
-      <TopBar status={status} draftCount={drafts.length} onSignOut={onSignOut} />
-      <AccountList accounts={accounts} selected={account} />
-      {/* A new element for each route resets the scroll position. */}
-      <main key={[section, accountId, subpage].join("/")}>
-        <a class="back" href="#/">
-          ‹ Accounts
-        </a>
-        {section === "outbox" ? (
-          <OutboxPage accounts={accounts} drafts={drafts} />
-        ) : account ? (
-          <AccountContent key={account.id} account={account} />
-        ) : (
-          <p class="empty">
-            {accounts.length > 0
-              ? "This account is no longer on your tablet."
-              : "No accounts yet. They arrive with the first sync."}
-          </p>
-        )}
-      </main>
-    </div>
+    <SyncStateContext.Provider value={status.state}>
+      <div class={section ? "app has-page" : "app"}>
+        <TopBar status={status} draftCount={drafts.length} onSignOut={onSignOut} />
+        <AccountList accounts={accounts} selected={account} />
+        {/* A new element for each route resets the scroll position. */}
+        <main key={[section, accountId, subpage].join("/")}>
+          <a class="back" href="#/">
+            ‹ Accounts
+          </a>
+          {section === "outbox" ? (
+            <OutboxPage accounts={accounts} drafts={drafts} />
+          ) : account ? (
+            <AccountContent key={account.id} account={account} />
+          ) : (
+            <p class="empty">
+              {accounts.length > 0
+                ? "This account is no longer on your tablet."
+                : "No accounts yet. They arrive with the first sync."}
+            </p>
+          )}
+        </main>
+      </div>
+    </SyncStateContext.Provider>
   );
 }
 
@@ -134,7 +143,7 @@ function SyncFailure({ error }: { error: unknown }) {
 }
 
 function MonthlyTotal() {
-  const month = new Date().toISOString().slice(0, "YYYY-MM".length);
+  const month = useCurrentMonth();
   const { count, total } = useLiveQuery((reader) => sumMonth(reader, month), [month]);
   return (
     <p class="monthly-total">
@@ -151,7 +160,8 @@ function AccountList({ accounts, selected }: { accounts: Account[]; selected?: A
   );
   return (
     <nav aria-label="Accounts">
-      <MonthlyTotal />
+      {/* Before the first download, a total would lack even the orders in the outbox. */}
+      {accounts.length > 0 && <MonthlyTotal />}
       <input
         type="search"
         aria-label="Search accounts"

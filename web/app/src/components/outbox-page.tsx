@@ -1,4 +1,4 @@
-import type { Transaction } from "@nomadtree/sdk";
+import { findAttachment, type Transaction } from "@nomadtree/sdk";
 import type { ComponentChildren } from "preact";
 import type { Draft } from "../drafts.js";
 import { formatTime } from "../format.js";
@@ -8,6 +8,7 @@ import type { Account } from "../sales.js";
 import { describeWork, type Work } from "../work.js";
 import { StateBadge, type WorkState } from "./controls.js";
 import { describeDraft, DraftRepair } from "./draft-repair.js";
+import { Photo } from "./photo.js";
 import { Repair } from "./repair.js";
 
 export function OutboxPage({ accounts, drafts }: { accounts: Account[]; drafts: Draft[] }) {
@@ -42,6 +43,7 @@ export function OutboxPage({ accounts, drafts }: { accounts: Account[]; drafts: 
           accounts={accounts}
           state="refused"
         >
+          <EntryPhoto transaction={failure.transaction} />
           <EntryTime transaction={failure.transaction} />
           <Repair failure={failure} accounts={accounts} isDisabled={isDisabled} />
         </WorkCard>
@@ -73,6 +75,7 @@ export function OutboxPage({ accounts, drafts }: { accounts: Account[]; drafts: 
           accounts={accounts}
           state="saved"
         >
+          <EntryPhoto transaction={transaction} />
           <EntryTime transaction={transaction} />
         </WorkCard>
       ))}
@@ -100,6 +103,13 @@ function WorkCard(props: {
       {props.children}
     </section>
   );
+}
+
+function EntryPhoto({ transaction }: { transaction: Transaction }) {
+  const [attachment] = transaction.operations.flatMap(
+    (operation) => findAttachment(operation.op === "set" ? operation.value : null) ?? [],
+  );
+  return attachment ? <Photo attachment={attachment} isInOutbox /> : null;
 }
 
 function EntryTime({ transaction }: { transaction: Transaction }) {

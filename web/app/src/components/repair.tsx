@@ -21,6 +21,9 @@ import { AccountSelect, ErrorMessage, Form } from "./controls.js";
 const WAITING_REASON =
   "The office's data was restored from a backup, and this does not fit it yet. The office's server tries it again by itself, and the office can see it. Do not enter it again unless you discard it.";
 
+const DISCARD_QUESTION =
+  "Discard this for good? It will never be applied. The office keeps what it has received of it.";
+
 interface CardProps {
   failure: Refusal;
   isDisabled: boolean;
@@ -211,7 +214,7 @@ function RepairForm(
     const hasContent =
       failure.verdict.guardFailure !== "ALREADY_RESOLVED" &&
       failure.transaction.operations.length > 0;
-    if (!hasContent || confirm("Discard this for good? It will not reach the office.")) {
+    if (!hasContent || confirm(DISCARD_QUESTION)) {
       save(() => device.dismiss(id));
     }
   };

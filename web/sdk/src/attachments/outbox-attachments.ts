@@ -148,7 +148,7 @@ export class OutboxAttachments {
   }
 
   /** Deletes the content that the backups hold, unless its work is unresolved. */
-  releaseStored(backupHorizon: bigint): Promise<void> {
+  releaseStored(backupHorizon: bigint | number): Promise<void> {
     return this.deleteRecords(
       this.records.filter(
         (record) =>

@@ -4,6 +4,7 @@ import io.nomadtree.client.connection.ClientOptions;
 import io.nomadtree.client.connection.Failover;
 import io.nomadtree.client.connection.HomeRouter;
 import io.nomadtree.client.state.ChangeCause;
+import io.nomadtree.client.state.HeldAttachment;
 import io.nomadtree.client.state.LiveQuery;
 import io.nomadtree.client.state.LocalState;
 import io.nomadtree.client.state.SavedTransaction;
@@ -175,6 +176,15 @@ public final class Device implements AutoCloseable {
   /** Returns the attachments that the server has not stored yet, in queue order. */
   public List<PendingAttachment> getPendingAttachments() {
     return attachments.listPending();
+  }
+
+  /**
+   * Frees space: deletes the copies of the attachments that the server has stored, without waiting
+   * for the backups. It keeps those of unresolved work. The device can then no longer upload them
+   * again after a restore.
+   */
+  public void deleteStoredAttachments() {
+    HeldAttachment.deleteStored(local);
   }
 
   /** Returns the device's own copy if it has one, and otherwise downloads the content. */

@@ -323,6 +323,17 @@ class AttachmentOutboxTest extends DeviceTestBase {
   }
 
   @Test
+  void deletesOnlyStoredContentOnRequest() throws IOException {
+    commit(attachPhoto());
+    device.deleteStoredAttachments();
+    assertThat(device.uploadAttachments(TIMEOUT).storedCount()).isOne();
+
+    device.deleteStoredAttachments();
+
+    assertThat(listFiles()).isEmpty();
+  }
+
+  @Test
   void keepsTheContentOfUnresolvedWork() {
     TransactionId id = attachPhoto();
     Attachment attachment = getAttachment();
@@ -330,6 +341,7 @@ class AttachmentOutboxTest extends DeviceTestBase {
     assertThat(device.uploadAttachments(TIMEOUT).storedCount()).isOne();
 
     syncWith(createEndWithHorizon(700, STORED_AT));
+    device.deleteStoredAttachments();
 
     assertThat(device.readAttachment(attachment)).isEqualTo(photo);
   }

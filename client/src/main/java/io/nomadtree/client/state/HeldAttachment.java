@@ -57,6 +57,11 @@ public final class HeldAttachment {
     return local.<@Nullable StoreException>runLocked(outbox.attachments::retryLoad);
   }
 
+  /** Deletes the attachments that the server has stored, unless their work is unresolved. */
+  public static void deleteStored(LocalState local) {
+    local.runExclusive(local.getCurrentStore().outbox()::deleteStoredAttachments);
+  }
+
   public Attachment getAttachment() {
     return Attachment.parse(record.getAttachment());
   }

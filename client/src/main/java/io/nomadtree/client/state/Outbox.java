@@ -425,6 +425,10 @@ final class Outbox {
     return sequence;
   }
 
+  void deleteStoredAttachments() {
+    attachments.releaseStored(Long.MAX_VALUE, unresolved.keySet());
+  }
+
   /**
    * Drops the covered entries from memory, and deletes the resolved ones up to {@code
    * backupHorizon}.
