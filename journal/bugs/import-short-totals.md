@@ -25,7 +25,7 @@ ranks, byte for byte, and [an earlier attempt](../ambiguous-import-input.md) tha
 **Test.** `ImportInputTest.rejectsShortSumsInTheLastRow`, and the `rejects` tests of `ImportKnownIssuesTest`.
 
 A second model's testing imported 69 variants of a file, and only the one with a total was refused for that. It found that `Summer hat` and `Totally nuts` counted as
-words for totals, so a chance sum stopped the import. That is open: `importsRankWhoseNameOnlyBeginsLikeAWordForTotals` is expected to fail.
+words for totals, so a chance sum stopped the import. [A later fix](import-refuses-ordinary-words.md) accepts them.
 
 A narrower pattern accepted them. A third model's testing (`total_words`) found that it imported short subtotals labelled `Summary`, `Summenzeile`, `Totallohn` or `Delsumman`
 as data. A wrong row is worse than a refusal, so the pattern was reverted: `rejectsTheOnlySubtotalWhoseLabelExtendsAWordForTotals`.

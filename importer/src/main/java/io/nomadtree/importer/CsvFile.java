@@ -20,6 +20,7 @@ import org.apache.commons.csv.CSVException;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads a CSV file whose columns are known. The header is the first row that names each of those
@@ -43,7 +44,7 @@ final class CsvFile {
   /** Takes the name of a column and the text of a cell. */
   private final BiPredicate<String, String> isValidCell;
 
-  private boolean lacksFinalLineBreak;
+  private @Nullable String lastValidLocation;
 
   CsvFile(
       Path file,
@@ -60,9 +61,11 @@ final class CsvFile {
 
   /**
    * Passes each row that is not blank to {@code handler}, as its cells by column name. The cells of
-   * titles go to {@code titleHandler}, with their location.
+   * titles go to {@code titleHandler}, with their location. Returns the last cell if it is imported
+   * and no line break follows it.
    */
-  void read(Consumer<Map<String, String>> handler, BiConsumer<String, String> titleHandler)
+  @Nullable UnterminatedCell read(
+      Consumer<Map<String, String>> handler, BiConsumer<String, String> titleHandler)
       throws IOException {
     Header header = findHeader();
     List<String> extraColumns = findExtraColumns(header);
@@ -74,12 +77,16 @@ final class CsvFile {
     if (header.names().getFirst().isEmpty()) {
       report.reportNote(file.toString(), "skipped the columns without a name");
     }
+    CellFormats formats =
+        new CellFormats(table, header.names(), header.format().getDelimiterString().equals(","));
     long lastLineNumber = 0;
+    String lastLocation = "";
     InputReader input = new InputReader(file, encoding);
     try (CSVParser parser = header.format().parse(input)) {
       for (CSVRecord row : parser) {
         String location = file + ":" + (lastLineNumber + 1);
         lastLineNumber = parser.getCurrentLineNumber();
+        lastLocation = location;
         input.beginRow();
         if (row.stream().allMatch(Cells::isBlank) || row.getRecordNumber() == header.rowNumber()) {
           continue;
@@ -88,7 +95,13 @@ final class CsvFile {
             && ExporterArtifacts.isHeaderUnderline(row.toList())) {
           report.reportNote(location, "skipped the dashes below the header");
         } else if (row.getRecordNumber() > header.rowNumber()) {
-          report.processRow(location, () -> handler.accept(getCells(header.names(), row)));
+          report.processRow(
+              location,
+              () -> {
+                handler.accept(getCells(header.names(), row));
+                formats.addRow(row, location);
+                lastValidLocation = location;
+              });
         } else if (isDataRow(header.names(), row)) {
           report.rejectRow(
               location,
@@ -104,7 +117,11 @@ final class CsvFile {
     } catch (UncheckedIOException e) {
       throw InputReader.createFailure(file, lastLineNumber, e);
     }
-    lacksFinalLineBreak = !input.endsWithLineBreak();
+    formats.checkSplitNumbers();
+    String column = formats.findLastColumn();
+    return input.endsWithLineBreak() || column == null || !lastLocation.equals(lastValidLocation)
+        ? null
+        : new UnterminatedCell(lastLocation, column, formats.isLastCellShort());
   }
 
   /**
@@ -117,11 +134,6 @@ final class CsvFile {
             .allMatch(i -> i < row.size() && isValidCell.test(names.get(i), row.get(i)))
         && indexes.stream().filter(i -> !Cells.isBlank(row.get(i))).count()
             >= Math.min(2, indexes.size());
-  }
-
-  /** Returns whether the last line of the file has no line break. Call it after {@link #read}. */
-  boolean lacksFinalLineBreak() {
-    return lacksFinalLineBreak;
   }
 
   /** In a row with another count, an unquoted delimiter can have shifted the values. */
@@ -226,6 +238,9 @@ final class CsvFile {
   private static List<String> quoteNames(List<String> names) {
     return names.stream().map(BadRowException::quote).toList();
   }
+
+  /** {@code isShort} is true if it has only the start of the format of the cells above it. */
+  record UnterminatedCell(String location, String column, boolean isShort) {}
 
   private record Header(CSVFormat format, long rowNumber, List<String> names) {}
 }

@@ -14,24 +14,24 @@ import java.util.function.LongFunction;
 import java.util.function.Predicate;
 
 /**
- * Looks up the transactions that earlier runs of a part have uploaded. The search needs the
- * administrator role, so with another token it finds nothing. Thread-safe.
+ * Looks up the transactions that earlier runs of a part have uploaded. Without the administrator
+ * role, it finds only the bases of the token's own subject. Thread-safe.
  */
 record EarlierRuns(ServerClient server) {
   /** Returns the base of the transaction {@code id}, if it has a verdict. */
   OptionalLong findBase(TransactionId id) {
-    return findBase(id, _ -> true);
+    return findBase(
+        FindTransactionsRequest.newBuilder().setTransaction(id).setBaseOnly(true), _ -> true);
   }
 
-  /** As {@link #findBase}, if a restore has replayed the transaction. */
+  /** Returns the base of the transaction {@code id}, if a restore has replayed it. */
   OptionalLong findReplayedBase(TransactionId id) {
-    return findBase(id, Verdict::hasClaim);
+    return findBase(FindTransactionsRequest.newBuilder().setTransaction(id), Verdict::hasClaim);
   }
 
-  private OptionalLong findBase(TransactionId id, Predicate<Verdict> condition) {
-    return findPage(FindTransactionsRequest.newBuilder().setTransaction(id))
-        .getRecordsList()
-        .stream()
+  private OptionalLong findBase(
+      FindTransactionsRequest.Builder request, Predicate<Verdict> condition) {
+    return findPage(request).getRecordsList().stream()
         .filter(record -> condition.test(record.getVerdict()))
         .mapToLong(record -> record.getTransaction().getBase())
         .findFirst();

@@ -57,11 +57,10 @@ final class TableReader {
           (location, line) -> report.processRow(location, () -> addRow(parseJsonCells(line))));
     } else {
       CsvFile csvFile = new CsvFile(file, mapping.encoding(), table, report, this::isValidCell);
-      csvFile.read(cells -> addRow(removeArtifacts(cells)), this::addTitleCell);
-      if (csvFile.lacksFinalLineBreak() && planner.getUpdater() != null) {
-        report.reportNote(
-            file.toString(),
-            "the last line has no line break; if the file is truncated, its last value can be too");
+      CsvFile.UnterminatedCell lastCell =
+          csvFile.read(cells -> addRow(removeArtifacts(cells)), this::addTitleCell);
+      if (lastCell != null) {
+        checkTruncation(lastCell);
       }
     }
     if (totalRows != null) {
@@ -75,6 +74,29 @@ final class TableReader {
     if (updater != null) {
       checkRemovals(file, updater.takeRemovedFields());
     }
+  }
+
+  /** RFC 4180 allows a last line without a line break, so only other evidence stops the import. */
+  private void checkTruncation(CsvFile.UnterminatedCell cell) throws IOException {
+    String evidence = cell.isShort() ? "is shorter than in all other rows" : null;
+    Updater updater = planner.getUpdater();
+    if (updater != null) {
+      for (Map.Entry<String, String> field :
+          updater.getShortenedValues(cell.location()).entrySet()) {
+        if (table.getColumnsOfField(field.getKey()).contains(cell.column())) {
+          evidence =
+              "has only the start of the current value " + BadRowException.quote(field.getValue());
+        }
+      }
+    }
+    if (evidence != null) {
+      throw new IOException(
+          "%s: the file can be truncated: its last line has no line break, and column %s %s; if the file is complete, add a line break"
+              .formatted(cell.location(), cell.column(), evidence));
+    }
+    report.reportNote(
+        cell.location(),
+        "the last line has no line break; if the file is truncated, its last value can be too");
   }
 
   private void addTitleCell(String cell, String location) {

@@ -34,7 +34,7 @@ final class TotalRowDetector {
 
   private static final int MAX_REPORTED_ROW_COUNT = 20;
 
-  /** A longer text is no label. Searching notes for {@link #TOTAL_WORD} took 23% of an import. */
+  /** A longer text is no label. Searching notes for {@link #TOTAL_STEM} took 23% of an import. */
   private static final int MAX_LABEL_LENGTH = 100;
 
   private static final Pattern WORD_SEPARATOR = Pattern.compile("\\P{L}+");
@@ -42,9 +42,14 @@ final class TotalRowDetector {
   /** Names of products have these words too, so they count only in a row with sums. */
   private static final Pattern TOTAL_WORD =
       Pattern.compile(
-          "total|totaal|summ[ae]|gesamt|\\b(sum|suma|somm?[ae]|razem|ogółem|celkem|součet|spolu|összesen|ukupno|skupaj|yhteensä|kokku|i alt|toplam|jumlah|tổng|итого?|всего|разом|всього|общо|σύνολο)\\b"
+          "\\b((sub)?totals?|totale|totaal|(gesamt|zwischen)?summ[ae]|gesamt|sum|suma|somm?[ae]|razem|ogółem|celkem|součet|spolu|összesen|ukupno|skupaj|yhteensä|kokku|i alt|toplam|jumlah|tổng|итого?|всего|разом|всього|общо|σύνολο)\\b"
               + "|[合小总總][計计]|[합소]계|مجموع|إجمالي",
           Pattern.CASE_INSENSITIVE | Pattern.UNICODE_CHARACTER_CLASS);
+
+  /** Also matches inside a longer word, such as "Summenzeile", except in "summer" and "totally". */
+  private static final Pattern TOTAL_STEM =
+      Pattern.compile(
+          "total(?!ly)|totaal|summ(a|e(?!r))|gesamt|" + TOTAL_WORD.pattern(), TOTAL_WORD.flags());
 
   /** What can set the labels of totals apart from names or codes, in any language. */
   private static final List<Predicate<String>> LABEL_TRAITS =
@@ -66,6 +71,16 @@ final class TotalRowDetector {
   /** One for each trait that only rows with sums have had so far. */
   private final List<MarkedRows> markedRows = new ArrayList<>();
 
+  /**
+   * The entries of {@link #markedRows} for words. While the amounts count 1, 2, 3 and so on, that
+   * explains the sum in the third row, and only a whole word is evidence against it.
+   */
+  private final MarkedRows wordRows = new MarkedRows((row, _) -> hasMatch(row, TOTAL_WORD));
+
+  private final MarkedRows stemRows = new MarkedRows((row, _) -> hasMatch(row, TOTAL_STEM));
+  private boolean areAmountsRanks = true;
+  private long dataRowCount;
+
   /** The first rows that were accepted although they have the sums of the rows above. */
   private final List<String> sumRowLocations = new ArrayList<>();
 
@@ -73,7 +88,7 @@ final class TotalRowDetector {
 
   TotalRowDetector(Mapping.Table table) {
     this.table = table;
-    markedRows.add(new MarkedRows((row, _) -> hasTotalWord(row)));
+    markedRows.addAll(List.of(wordRows, stemRows));
     LABEL_TRAITS.forEach(
         trait -> markedRows.add(new MarkedRows((_, label) -> label != null && trait.test(label))));
     filledColumns = new HashSet<>(table.columns().keySet());
@@ -113,6 +128,11 @@ final class TotalRowDetector {
       throw new BadRowException(MESSAGE);
     }
     String label = findLabel(row);
+    dataRowCount++;
+    if (areAmountsRanks && !amounts.values().stream().allMatch(this::isRank)) {
+      areAmountsRanks = false;
+      markedRows.remove(wordRows);
+    }
     markedRows.removeIf(marked -> !marked.addRow(row, label, amounts, location));
     boolean matchesAllRows = tableSums.matches(amounts) || groupSums.matches(amounts);
     boolean hasSums = matchesAllRows || shortSums.matches(amounts);
@@ -147,6 +167,9 @@ final class TotalRowDetector {
                   : " (such rows: %d, the last at %s)"
                       .formatted(shortSums.suspectedCount, shortSums.lastLocation)));
     }
+    if (areAmountsRanks) {
+      markedRows.remove(stemRows);
+    }
     for (MarkedRows marked : markedRows) {
       if (marked.firstLocation != null) {
         throw new IOException(
@@ -171,10 +194,14 @@ final class TotalRowDetector {
     }
   }
 
-  private boolean hasTotalWord(Map<String, Value> row) {
+  private boolean isRank(BigDecimal amount) {
+    return amount.compareTo(BigDecimal.valueOf(dataRowCount)) == 0;
+  }
+
+  private static boolean hasMatch(Map<String, Value> row, Pattern pattern) {
     return row.values().stream()
         .map(Value::getText)
-        .anyMatch(text -> text.length() <= MAX_LABEL_LENGTH && TOTAL_WORD.matcher(text).find());
+        .anyMatch(text -> text.length() <= MAX_LABEL_LENGTH && pattern.matcher(text).find());
   }
 
   /** Returns the only text cell, which can be empty, or null if there are several. */

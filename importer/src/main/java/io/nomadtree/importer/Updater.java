@@ -39,6 +39,11 @@ final class Updater {
   private final Set<String> removedFields = new HashSet<>();
   private final Map<String, String> locationsByTitleCell = new LinkedHashMap<>();
   private final Map<String, Long> deletedCountsByFile = new LinkedHashMap<>();
+
+  /** By field, the values of which the row at {@link #shorteningLocation} has only the start. */
+  private final Map<String, String> shortenedValues = new LinkedHashMap<>();
+
+  private String shorteningLocation = "";
   private String currentFile = "";
   private long changedFieldCount;
   private long keptCount;
@@ -71,12 +76,31 @@ final class Updater {
 
   /** Returns whether {@code field} differs in the matched {@code node}, and records a removal. */
   boolean detectChange(NodeId node, Field field) {
-    boolean isChanged =
-        !Values.areEqual(snapshot.getValue(node, field.getName()), field.getValue());
-    if (isChanged && field.getValue().equals(Values.ABSENT)) {
+    Value current = snapshot.getValue(node, field.getName());
+    if (Values.areEqual(current, field.getValue())) {
+      return false;
+    }
+    if (field.getValue().equals(Values.ABSENT)) {
       removedFields.add(field.getName());
     }
-    return isChanged;
+    String currentText = formatScalar(current);
+    if (!currentText.isEmpty() && currentText.startsWith(formatScalar(field.getValue()))) {
+      if (!shorteningLocation.equals(report.getLocation())) {
+        shorteningLocation = report.getLocation();
+        shortenedValues.clear();
+      }
+      shortenedValues.put(field.getName(), currentText);
+    }
+    return true;
+  }
+
+  /** Returns by field the values that the latest row, at {@code location}, has shortened. */
+  Map<String, String> getShortenedValues(String location) {
+    return location.equals(shorteningLocation) ? shortenedValues : Map.of();
+  }
+
+  private static String formatScalar(Value value) {
+    return value.hasDecimal() ? value.getDecimal() : value.getText();
   }
 
   /** Writes {@code field} to the first of {@code dependencies}, a matched node, if it differs. */

@@ -4,9 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.nomadtree.client.ServerClient;
 import io.nomadtree.client.TransactionBuilder;
+import io.nomadtree.client.connection.ClientOptions;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.integration.commands.CommandResult;
+import io.nomadtree.protocol.FindTransactionsRequest;
+import io.nomadtree.protocol.Transaction;
+import io.nomadtree.protocol.TransactionRecord;
 import io.nomadtree.server.auth.Principal;
 import io.nomadtree.server.cluster.JsonClient;
 import io.nomadtree.server.json.Json;
@@ -22,7 +27,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ImportKnownIssuesTest extends BulkTestBase {
   @Test
@@ -229,21 +233,33 @@ class ImportKnownIssuesTest extends BulkTestBase {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void importsRankWhoseNameOnlyBeginsLikeAWordForTotals() throws IOException {
     assertImportsThirdRank("Summer hat");
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void importsRankWhoseNameBeginsWithSummary() throws IOException {
     assertImportsThirdRank("Summary pad");
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void importsRankWhoseNameBeginsWithTotally() throws IOException {
     assertImportsThirdRank("Totally nuts");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Summer hat", "Totally nuts"})
+  void importsAChanceSumWhoseNameIsAnOrdinaryWord(String name) throws IOException {
+    writeInput("'name': '{id}'", "Cap,10\nScarf,25\n" + name + ",35\nBelt,4\nTie,5\n");
+
+    assertExitCode(runImport(), 0);
+  }
+
+  @Test
+  void rejectsAWordForTotalsAmongRanks() throws IOException {
+    writeInput("'name': '{id}'", "Cap,1\nScarf,2\nRazem,3\nBelt,4\nTie,5\n");
+
+    assertExitCode(runImport(), 1);
   }
 
   private void assertImportsThirdRank(String name) throws IOException {
@@ -289,11 +305,35 @@ class ImportKnownIssuesTest extends BulkTestBase {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void resumesPartWhosePathHasChangedWithoutTheAdministratorRole() throws IOException {
     abortPartWithRenamedParent(4);
 
     assertExitCode(importPartAsWriter(), 0);
+  }
+
+  @Test
+  void givesAWriterOnlyTheBaseOfItsOwnTransaction() throws IOException {
+    commitEdit(tx -> tx.ensure(NodeId.ROOT, target.substring(1)));
+    TransactionRecord record =
+        server
+            .findTransactionPage(FindTransactionsRequest.newBuilder().setNewestFirst(true).build())
+            .getRecords(0);
+    Transaction.Builder head = Transaction.newBuilder().setId(record.getTransaction().getId());
+    FindTransactionsRequest request =
+        FindTransactionsRequest.newBuilder().setTransaction(head.getId()).setBaseOnly(true).build();
+
+    try (ServerClient author = createWriterClient(record.getAuthor());
+        ServerClient other = createWriterClient("other")) {
+      assertThat(author.findTransactionPage(request).getRecordsList())
+          .containsExactly(
+              TransactionRecord.newBuilder()
+                  .setTransaction(head.setBase(record.getTransaction().getBase()))
+                  .build());
+      assertThat(other.findTransactionPage(request).getRecordsList()).isEmpty();
+      assertThatThrownBy(
+              () -> author.findTransactionPage(request.toBuilder().clearTransaction().build()))
+          .hasMessageContaining("administrator role");
+    }
   }
 
   @Test
@@ -395,11 +435,18 @@ class ImportKnownIssuesTest extends BulkTestBase {
     }
   }
 
-  private CommandResult importPartAsWriter() throws IOException {
+  private static String issueWriterToken(String subject) {
     List<String> paths = List.of("/");
-    Principal writer = new Principal("admin", false, paths, paths, List.of());
-    Path tokenFile =
-        writeFile("token", cluster.getTokenIssuer().issueToken(writer, Duration.ofHours(1)));
+    Principal writer = new Principal(subject, false, paths, paths, List.of());
+    return cluster.getTokenIssuer().issueToken(writer, Duration.ofHours(1));
+  }
+
+  private ServerClient createWriterClient(String subject) {
+    return new ServerClient(ClientOptions.of(cluster.getUrls(), issueWriterToken(subject)));
+  }
+
+  private CommandResult importPartAsWriter() throws IOException {
+    Path tokenFile = writeFile("token", issueWriterToken("admin"));
     return runImport("--parts", "--token-file", tokenFile.toString());
   }
 

@@ -8,6 +8,7 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A truncated file, or one with an exporter's artifacts, does not destroy the imported nodes. */
@@ -26,7 +27,7 @@ class ImportSafeguardTest extends BulkTestBase {
     importPrices(createLines(100, "S#,249.90"));
     int transactionCount = countTransactions();
 
-    writePrices(createLines(88, "S#,249.90") + "S88,24");
+    writePrices(createLines(88, "S#,249.90") + "S88,249.90");
     assertThat(assertExitCode(runImport("--update", "--delete-missing"), 1))
         .contains("prices.csv would delete 11 of 100 nodes", "--max-deletes 11", "no line break");
     assertThat(countTransactions()).isEqualTo(transactionCount);
@@ -35,6 +36,58 @@ class ImportSafeguardTest extends BulkTestBase {
     assertThat(assertExitCode(runImport("--update", "--delete-missing"), 0))
         .doesNotContain("no line break");
     assertThat(readSubtree(target)).hasSize(1 + 90);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "decimal, 9.50, 1249.00, 24",
+    "decimal, 9.50, 1249.00, 249.9",
+    "decimal, 9, 12.5, ''",
+    "text, 97201, 10115, 972"
+  })
+  void rejectsALastCellThatIsShorterThanItsColumnUnlessItsLineEnds(
+      String type, String first, String second, String last) throws IOException {
+    writeFile("mapping.json", "{\"tables\": [" + setPriceType(TABLE, type) + "]}");
+    String rows = "a,%s\nb,%s\nc,%s".formatted(first, second, last);
+
+    writePrices(rows);
+    assertThat(assertExitCode(runImport("--skip-bad-rows"), 1))
+        .contains("prices.csv:4: the file can be truncated");
+
+    importPrices(rows + "\n");
+  }
+
+  @Test
+  void rejectsAnUpdateWhoseLastCellIsAPrefixOfTheCurrentValue() throws IOException {
+    importPrices("a,9\nb,12.5\nc,249.9");
+
+    writePrices("a,9\nb,12.5\nc,24");
+    assertThat(assertExitCode(runImport("--update"), 1))
+        .contains("prices.csv:4: the file can be truncated", "\"249.9\"");
+
+    writePrices("a,9\nb,1\nc,25");
+    assertExitCode(runImport("--update"), 0);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {"decimal | 9.50 | 1,250.00", "decimal:, | \"9,50\" | 12,75"})
+  void rejectsANumberThatAnUnquotedCommaHasSplit(String type, String price, String splitPrice)
+      throws IOException {
+    String table = setPriceType(TABLE, type).replace("\"sku\":", "\"note\": \"text\", \"sku\":");
+    writeFile("mapping.json", "{\"tables\": [" + table + "]}");
+    String rows = "sku,price,note\na,%s\nb,%s,\nc,%2$s,12\n";
+
+    writeFile("prices.csv", rows.formatted(splitPrice, price));
+    assertThat(assertExitCode(runImport(), 1)).contains("prices.csv:2: column price", splitPrice);
+
+    writeFile("prices.csv", rows.formatted("1,12 boxes", price));
+    assertExitCode(runImport(), 0);
+  }
+
+  private static String setPriceType(String table, String type) {
+    return table.replace("\"price\": \"text\"", "\"price\": \"" + type + '"');
   }
 
   @Test

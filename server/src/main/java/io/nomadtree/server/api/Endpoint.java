@@ -2,9 +2,12 @@ package io.nomadtree.server.api;
 
 import com.google.protobuf.Message;
 import io.nomadtree.protocol.FindTransactionsRequest;
+import io.nomadtree.protocol.FindTransactionsResponse;
 import io.nomadtree.protocol.LocateRequest;
 import io.nomadtree.protocol.ReadRequest;
 import io.nomadtree.protocol.RegisterRequest;
+import io.nomadtree.protocol.TransactionId;
+import io.nomadtree.protocol.TransactionRecord;
 import io.nomadtree.protocol.UpdateDeviceRequest;
 import io.nomadtree.protocol.UpdateDeviceResponse;
 import io.nomadtree.server.auth.EndedTokens;
@@ -36,7 +39,10 @@ public record Endpoint<T extends Message>(
         new Endpoint<>(
             "/v1/transactions/find",
             FindTransactionsRequest.getDefaultInstance(),
-            service::findTransactions),
+            (principal, request) ->
+                request.getBaseOnly() && request.hasTransaction()
+                    ? findBase(service, principal, request.getTransaction())
+                    : service.findTransactions(principal, request)),
         new Endpoint<>(
             "/v1/devices/update",
             UpdateDeviceRequest.getDefaultInstance(),
@@ -57,5 +63,28 @@ public record Endpoint<T extends Message>(
             response -> response,
             CompletableFuture.delayedExecutor(
                 EndedTokens.PROPAGATION_MILLIS, TimeUnit.MILLISECONDS));
+  }
+
+  /** Answers {@code base_only}. A whole record has its store's secret, which a token lacks. */
+  private static CompletableFuture<FindTransactionsResponse> findBase(
+      NodeService service, Principal principal, TransactionId id) {
+    return service
+        .findTransactions(
+            Principal.createAdministrator(principal.subject()),
+            FindTransactionsRequest.newBuilder().setTransaction(id).build())
+        .thenApply(
+            page -> {
+              FindTransactionsResponse.Builder reply = FindTransactionsResponse.newBuilder();
+              for (TransactionRecord record : page.getRecordsList()) {
+                if (principal.isAdministrator() || record.getAuthor().equals(principal.subject())) {
+                  reply
+                      .addRecordsBuilder()
+                      .getTransactionBuilder()
+                      .setId(id)
+                      .setBase(record.getTransaction().getBase());
+                }
+              }
+              return reply.build();
+            });
   }
 }
