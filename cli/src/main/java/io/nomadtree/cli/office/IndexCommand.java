@@ -4,12 +4,15 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.nomadtree.cli.ArchiveWarning;
 import io.nomadtree.cli.ConnectionOptions;
+import io.nomadtree.core.NomadtreeException;
+import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.server.cluster.JsonClient;
 import io.nomadtree.server.json.Json;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -23,6 +26,7 @@ import picocli.CommandLine.Spec;
 @SuppressWarnings("NullAway.Init") // Picocli sets the field.
 public final class IndexCommand {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
+  private static final int MAX_ATTEMPT_COUNT = 100;
 
   @Spec private CommandSpec spec;
 
@@ -57,9 +61,9 @@ public final class IndexCommand {
       throws IOException, InterruptedException {
     JsonClient client = new JsonClient(connection.resolve());
     ObjectNode request =
-        createRequest(name, readCatalog(client)).put("field", field).put("replace", mayReplace);
+        Json.createObject().put("name", name).put("field", field).put("replace", mayReplace);
     request.putPOJO("paths", paths).putPOJO("roles", roles).putPOJO("expose", exposedFields);
-    ArchiveWarning.printIfUnarchived(spec, client.post("/v1/indexes/create", request));
+    sendChange(client, "/v1/indexes/create", request, readCatalog(client));
     JsonNode index = findIndex(readCatalog(client), name);
     while (!returnsEarly && !index.get("state").textValue().equals("ready")) {
       Thread.sleep(POLL_INTERVAL);
@@ -81,13 +85,37 @@ public final class IndexCommand {
     JsonClient client = new JsonClient(connection.resolve());
     JsonNode catalog = readCatalog(client);
     findIndex(catalog, name);
-    ArchiveWarning.printIfUnarchived(
-        spec, client.post("/v1/indexes/drop", createRequest(name, catalog)));
+    sendChange(client, "/v1/indexes/drop", Json.createObject().put("name", name), catalog);
   }
 
-  /** With the version, a copy that arrives after a failover undoes no later command. */
-  private static ObjectNode createRequest(String name, JsonNode catalog) {
-    return Json.createObject().put("name", name).set("version", catalog.get("version"));
+  /**
+   * With the version, a copy that arrives after a failover undoes no later command. If only other
+   * indexes have changed since {@code catalog}, it repeats the request with their version.
+   */
+  private void sendChange(JsonClient client, String route, ObjectNode request, JsonNode catalog)
+      throws IOException, InterruptedException {
+    String name = request.get("name").textValue();
+    JsonNode current = catalog;
+    for (int attemptCount = 1; ; attemptCount++) {
+      try {
+        request.set("version", current.get("version"));
+        ArchiveWarning.printIfUnarchived(spec, client.post(route, request));
+        return;
+      } catch (NomadtreeException e) {
+        if (e.getCode() != ErrorCode.GUARD_FALSE_AT_BASE || attemptCount == MAX_ATTEMPT_COUNT) {
+          throw e;
+        }
+        current = readCatalog(client);
+        if (!findDefinition(current, name).equals(findDefinition(catalog, name))) {
+          throw new IOException("another request has just changed index \"" + name + '"', e);
+        }
+      }
+    }
+  }
+
+  private static Optional<JsonNode> findDefinition(JsonNode catalog, String name) {
+    return findEntry(catalog, name)
+        .map(index -> index.<ObjectNode>deepCopy().remove(List.of("state", "readyShardCount")));
   }
 
   private static JsonNode readCatalog(JsonClient client) throws IOException, InterruptedException {
@@ -95,11 +123,16 @@ public final class IndexCommand {
   }
 
   private static JsonNode findIndex(JsonNode catalog, String name) throws IOException {
+    return findEntry(catalog, name)
+        .orElseThrow(() -> new IOException("index \"" + name + "\" does not exist"));
+  }
+
+  private static Optional<JsonNode> findEntry(JsonNode catalog, String name) {
     for (JsonNode index : catalog.get("indexes")) {
       if (index.get("name").textValue().equals(name)) {
-        return index;
+        return Optional.of(index);
       }
     }
-    throw new IOException("index \"" + name + "\" does not exist");
+    return Optional.empty();
   }
 }

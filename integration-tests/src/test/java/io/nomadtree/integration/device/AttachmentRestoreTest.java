@@ -53,7 +53,7 @@ class AttachmentRestoreTest extends RestoreTestBase {
     while (!runCommand("erasures", "show", id).contains(": erased at ")) {
       rep.sync();
     }
-    runCommand("attachments", "copy", backup);
+    assertThat(runCommand("attachments", "copy", backup)).contains("Copied attachments: 0");
     assertThat(FileScanner.listObjectsWithText(clusterDirectory, formatLine("first"))).isEmpty();
     assertThat(FileScanner.listFilesWithText(directory.resolve("rep"), formatLine("first")))
         .isEmpty();

@@ -6,6 +6,9 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.nomadtree.client.IndexCondition;
 import io.nomadtree.protocol.QueryMatch;
 import java.util.List;
+import java.util.function.Function;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -54,6 +57,23 @@ class IndexApiTest extends OfficeTestBase {
                 .queryIndex(IndexCondition.between(testName, 1, 2).setMaxMatchCount(1).build()))
         .map(QueryMatch::getPath)
         .containsExactly(topPath + "/east/bolt", topPath + "/west/acme");
+  }
+
+  @Test
+  void runsConcurrentCommandsForDifferentNames() {
+    List<String> names = IntStream.range(0, 4).mapToObj(index -> testName + index).toList();
+
+    runConcurrently(
+        names, name -> runCommand("index", "create", name, "--path", topPath, "--on", "phone"));
+    runConcurrently(names, name -> runCommand("index", "drop", name));
+
+    assertThat(admin.get("/v1/indexes").findValuesAsText("name"))
+        .doesNotContainAnyElementsOf(names);
+  }
+
+  private static void runConcurrently(List<String> names, Function<String, Object> command) {
+    assertThat(names.stream().gather(Gatherers.mapConcurrent(names.size(), command)))
+        .hasSameSizeAs(names);
   }
 
   @Test

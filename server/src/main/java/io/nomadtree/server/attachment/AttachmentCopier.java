@@ -14,6 +14,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 
 /** Copies or checks all complete attachments of a store, for backups and restores. It blocks. */
@@ -46,10 +47,16 @@ public final class AttachmentCopier {
         source,
         directory -> {
           Set<String> existing = Set.copyOf(await(target.listDirectory(directory)));
-          return listManifests(source, directory).stream()
-              .filter(name -> !existing.contains(name.getManifestName()))
-              .filter(name -> tryStep(() -> copyUpload(source, target, name)))
-              .count();
+          Set<String> copied =
+              listManifests(source, directory).stream()
+                  .filter(name -> !existing.contains(name.getManifestName()))
+                  .filter(name -> tryStep(() -> copyUpload(source, target, name)))
+                  .map(UploadName::getManifestName)
+                  .collect(Collectors.toSet());
+          // A cluster accepts the objects of an erased attachment, and does not keep them.
+          return copied.isEmpty()
+              ? 0
+              : await(target.listDirectory(directory)).stream().filter(copied::contains).count();
         });
   }
 

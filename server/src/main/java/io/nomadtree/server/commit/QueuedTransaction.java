@@ -84,7 +84,7 @@ record QueuedTransaction(
     return reject(
         Failure.createInvalid(
             ErrorCode.FAILED_BEFORE_RESTORE,
-            "the transaction had failed before the cluster was restored from a backup"));
+            "a restore has excluded the transaction, or it had failed before that restore"));
   }
 
   private static @Nullable Failure findRejection(

@@ -115,7 +115,7 @@ public final class MapEdits {
           countActiveNodes(map) - (node.getState() == ClusterNode.State.ACTIVE ? 1 : 0);
       if (remainingCount < map.getSettings().getReplicaCount()) {
         throw createError(
-            "without node %d, %d active nodes would remain for %d replicas; add a node first",
+            "without node %d, %d active nodes would remain for %d replicas; add a node first, and wait until it has started",
             nodeId, remainingCount, map.getSettings().getReplicaCount());
       }
       node.setState(ClusterNode.State.DRAINING);
