@@ -73,9 +73,10 @@ public final class Participant {
     return lockTable.getHolders().isEmpty() && leadership.getState().getPreparedAttemptCount() == 0;
   }
 
-  /** Returns whether the end of a prepared attempt depends on a shard that does not answer. */
+  /** Returns whether the last call to the coordinator of a prepared attempt has failed. */
   public boolean hasAttemptInDoubt() {
-    return lockTable.getHolders().stream().anyMatch(lockTable::isInDoubt);
+    return lockTable.getHolders().stream()
+        .anyMatch(holder -> holder.hasFailedCall && !holder.isFinishing);
   }
 
   PositionLeases getLeases() {

@@ -11,10 +11,17 @@ import io.nomadtree.protocol.SplitShardRequest;
 import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.server.auth.Principal;
 import io.nomadtree.server.inspection.NodePositions;
+import io.nomadtree.server.proto.AttemptKey;
 import io.nomadtree.server.proto.ClusterChange;
+import io.nomadtree.server.proto.RpcMessage;
+import io.nomadtree.server.proto.ShardRequest;
+import io.nomadtree.server.runtime.Transport;
+import io.nomadtree.server.storage.Messages;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -138,6 +145,51 @@ class OutageScriptTest extends OutageTestBase {
 
     endOutage();
     cluster.awaitSettled();
+    assertThat(cluster.getReplicas()).anyMatch(replica -> replica.getShardId() > SHARD_COUNT);
+  }
+
+  @Test
+  void splitsAShardWhoseCoordinatorsAreOnlySlow() {
+    List<SimulatedDevice> sellers = new ArrayList<>();
+    for (int i = 0; i < 8; i++) {
+      sellers.add(addRep(3 + i % 3, "/stock"));
+    }
+    // Each attempt holds its lock for 2 s without a reply from its coordinator, and no call fails.
+    Map<AttemptKey, Long> firstSendMillis = new HashMap<>();
+    simulation
+        .getNetwork()
+        .dropMessages(
+            (channel, bytes) -> {
+              if (channel != Transport.Channel.COMMIT) {
+                return false;
+              }
+              ShardRequest request = Messages.parse(RpcMessage.parser(), bytes).getRequest();
+              if (!request.hasFinish() && !request.hasResolve()) {
+                return false;
+              }
+              AttemptKey attempt =
+                  request.hasFinish() ? request.getFinish().getAttempt() : request.getResolve();
+              long nowMillis = simulation.getNowMillis();
+              return nowMillis - firstSendMillis.computeIfAbsent(attempt, _ -> nowMillis) < 2000;
+            });
+
+    for (int step = 0; step < 80; step++) {
+      SimulatedDevice seller = sellers.get(step % sellers.size());
+      if (!seller.isSyncing()) {
+        seller.getDevice().transact(tx -> tx.add(stock, "total", -1));
+        seller.startSync(SyncSession.Mode.UPLOAD_ONLY, 0);
+      }
+      if (step == 10) {
+        cluster.change(
+            ClusterChange.newBuilder()
+                .setSplitShard(
+                    SplitShardRequest.newBuilder()
+                        .setShardId(2)
+                        .setSplitKey(stock.placementKey())));
+      }
+      simulation.runFor(REQUEST_MILLIS);
+    }
+
     assertThat(cluster.getReplicas()).anyMatch(replica -> replica.getShardId() > SHARD_COUNT);
   }
 
