@@ -171,7 +171,7 @@ the [manual](../README.md#documentation) describes today's. [bugs/](bugs) has th
 - [A model's review of the last changes of 0.4.0](last-changes-review-0.4.0.md)
 - [A model's review of the tightened tests](strict-tests-review.md)
 - [A model's review of the checker of 0.5.0](checker-review-0.5.0.md)
-- [What the fixes of 0.5.0 cost a sync](cost-of-fixes-0.5.0.md)
+- [What the fixes of 0.5.0 cost](cost-of-fixes-0.5.0.md)
 - [Code review](code-review.md)
 - [Review of the release against its promises](release-review.md)
 - [The office's features, from the packages](package-checks.md)
