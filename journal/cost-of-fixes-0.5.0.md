@@ -175,3 +175,21 @@ The median is 7% higher and within the release's range, so **the loss is not con
 Both commits spend the row in listing and hashing the subtree. The samples are too few to show a smaller difference. The only change in `observe` for a delete is the lookup of one node's coverage.
 
 **Wrong guess:** that a collection had moved into the row.
+
+## Nine nodes below saturation
+
+The storms with 300 GB were [slower than the run before](three-runs-at-full-size.md#300-gb-on-30-servers), on other machines. Here the code of both runs alternated on one machine,
+with enough nodes for leases on shared partitions. Every run had 0 violations.
+
+```sh
+echo '{"cluster":{"nodeCount":9,"shardCount":36,"jvmOptions":["-Xmx3g"]}}' > nine.json
+bench/measure-sync --devices 8000 --rate 200 --feed --server-cores 0-23 nine.json
+```
+
+| | dc67a136, the earlier run's code | 37b2a14d |
+|---|---|---|
+| CPU ms for each sync | 21.8, 20.5, 20.5 | 20.5, 19.8, 20.1 |
+| p50 ms | 23.6, 23.3, 23.2 | 23.5, 23.0, 23.3 |
+| p99 ms | 91.1, 48.6, 46.3 | 42.7, 44.9, 46.4 |
+
+**The later code is not slower here.** The data fits into the caches and no node fails, so this says nothing on reads from the disk or on new leaders.
