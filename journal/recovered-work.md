@@ -208,5 +208,4 @@ After the restore the move returned first, so the `ensure` created a new child, 
 One failed. In conflict 80021370, after a restore, a store that had a copy used an ensured node whose creator, its own earlier transaction, had been refused. The node never existed, so the work rightly failed. But its verdict is
 `GUARD_FALSE_AT_BASE`, although the device had checked that guard. A later reading of its history suggests this cause, which no script has confirmed.
 The ensure had committed in the lost epoch, so the view rightly showed the node, and the later work did not count it as pending. The copy still had the ensure as pending, and uploaded it first, without a claim.
-It was refused as ordinary work. A predecessor that failed without a claim does not make a view lost, and one that was not pending cannot be named. It is **not fixed**: a device that has
-received that refusal uploads the same bytes, and its view is right.
+It was refused as ordinary work. A predecessor that failed without a claim does not make a view lost, and one that was not pending cannot be named. Release 0.5.0 [confirms and fixes that](bugs/refused-copy-hides-lost-view.md).

@@ -5,6 +5,7 @@ import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Placeholders;
 import io.nomadtree.core.codec.DecodedOperation;
 import io.nomadtree.core.codec.DecodedTransaction;
+import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.Verdict;
 import io.nomadtree.protocol.VerdictStatus;
 import io.nomadtree.server.shard.Epochs;
@@ -59,8 +60,8 @@ public final class Chain {
   /** The newest loaded predecessor that waits after a restore, or has a new fallback. */
   private @Nullable ChainLink lastUnrepeatedLink;
 
-  /** The timestamps of the loaded resends that have committed, by position. */
-  private final NavigableMap<Long, Long> resendTimestamps = new TreeMap<>();
+  /** By position, the timestamps of the loaded verdicts that can differ from a lost commit's. */
+  private final NavigableMap<Long, Long> replacedVerdictTimestamps = new TreeMap<>();
 
   private @Nullable RecoveredWork recoveredWork;
   private Set<Integer> claimedFallbackIndexes = Set.of();
@@ -127,6 +128,7 @@ public final class Chain {
     if (isUnrepeated(verdict)) {
       lastUnrepeatedLink = link;
     }
+    addReplacedVerdict(link, verdict);
   }
 
   /** Ends the current transaction with the {@code verdict} of its commit. */
@@ -134,12 +136,15 @@ public final class Chain {
     if (isUnrepeated(verdict)) {
       lastUnrepeatedLink = getCurrent();
     }
-    addResend(getCurrent(), verdict);
+    addReplacedVerdict(getCurrent(), verdict);
   }
 
-  private void addResend(ChainLink link, Verdict verdict) {
-    if (verdict.getStatus() == VerdictStatus.COMMITTED && verdict.getClaim().getTimestamp() != 0) {
-      resendTimestamps.put((long) link.position, link.timestamp);
+  /** A copy of the store can have uploaded a lost commit without its claim, and got a refusal. */
+  private void addReplacedVerdict(ChainLink link, Verdict verdict) {
+    if (verdict.getStatus() == VerdictStatus.COMMITTED
+        ? verdict.getClaim().getTimestamp() != 0
+        : verdict.getError().getCode() != ErrorCode.FAILED_BEFORE_RESTORE) {
+      replacedVerdictTimestamps.put((long) link.position, link.timestamp);
     }
   }
 
@@ -208,10 +213,11 @@ public final class Chain {
     loadWhile(oldest -> oldest.timestamp > cut);
     ChainLink oldest = links.getFirst();
     boolean lacksPredecessor = oldest.timestamp > cut && oldest.envelope.getPredecessorNonce() != 0;
-    // The view had the redirects of that resend's lost verdict.
-    Map.Entry<Long, Long> seenResend = resendTimestamps.lowerEntry(getOldestPendingPosition());
+    // The view can have had the effects and redirects of that predecessor's lost commit.
+    Map.Entry<Long, Long> seenVerdict =
+        replacedVerdictTimestamps.lowerEntry(getOldestPendingPosition());
     return lacksPredecessor
-        || (seenResend != null && seenResend.getValue() > cut)
+        || (seenVerdict != null && seenVerdict.getValue() > cut)
         || (lastUnrepeatedLink != null
             && (isPending(lastUnrepeatedLink) || lastUnrepeatedLink.timestamp > cut));
   }
@@ -466,7 +472,7 @@ public final class Chain {
     if (lastUnrepeatedLink == null && isUnrepeated(summary.verdict)) {
       lastUnrepeatedLink = link;
     }
-    addResend(link, summary.verdict);
+    addReplacedVerdict(link, summary.verdict);
     return link;
   }
 
