@@ -3,6 +3,7 @@ package io.nomadtree.server.validation;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Values;
 import io.nomadtree.protocol.GuardFailure;
+import io.nomadtree.protocol.OperationKind;
 import io.nomadtree.server.shard.ListSelection;
 import io.nomadtree.server.tree.Writer;
 import java.util.ArrayList;
@@ -32,6 +33,13 @@ record ReferenceGuard(TreeFacts tree, FactHistory history, Chain chain, AuthorHi
    * @param isDiscarded whether the operation discards the fields of a live source
    */
   void check(Function<ListSelection, TreeFacts.References> reader, Predicate<NodeId> isDiscarded) {
+    RecoveredWork recovered = chain.getRecoveredWork();
+    if (recovered != null
+        && recovered.isExactOrder()
+        && chain.getCurrentOperation().kind() == OperationKind.MERGE) {
+      // Each stored reference had preceded its first commit too, and will lead to the survivor.
+      return;
+    }
     ListSelection selection = ListSelection.NEWEST_REFERENCES;
     TreeFacts.References references;
     do {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.nomadtree.client.Bounds;
 import io.nomadtree.client.Fallback;
+import io.nomadtree.client.NodeReference;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.FindTransactionsRequest;
@@ -88,6 +89,29 @@ class SalvageScriptTest extends SalvageTestBase {
     assertThat(operator.getOutcomes()).containsEntry(id, Outcome.WAITING);
     fleet.drainAll();
     assertThat(findId("/lost/account/order")).isNotNull();
+    assertInboxIsEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void replaysTheMergeOfAReferencedNode(boolean isWithChildren) {
+    stopReplication();
+    NodeId duplicate = insertNamed(keptHome, 1, kept, "duplicate");
+    commit(keptHome, tx -> tx.set(kept, "billTo", NodeReference.live(duplicate)));
+    commit(
+        keptHome,
+        tx -> {
+          if (isWithChildren) {
+            tx.mergeWithChildren(duplicate, kept);
+          } else {
+            tx.merge(duplicate, kept);
+          }
+        });
+
+    restore(salvage());
+
+    fleet.drainAll();
+    assertThat(findId("/kept/duplicate")).isNull();
     assertInboxIsEmpty();
   }
 
