@@ -36,3 +36,18 @@ test("a claim spans the verdicts of an epoch whose clocks were behind", () => {
   expect(claimVerdict(COMMITTED, 0n, 100n)).toEqual([20n, 100n]);
   expect(claimVerdict(WAITING, 0n, 100n)).toEqual([20n, 100n]);
 });
+
+test("a claim has the first 256 redirects of the first commit", () => {
+  const verdict = create(VerdictSchema, {
+    ...COMMITTED,
+    transaction: { homeKey: 1n, nonce: 1n },
+    timestamp: 20n,
+    redirects: Array.from({ length: 300 }, (_, operationIndex) => ({
+      operationIndex,
+      from: new Uint8Array(20).fill(1),
+      to: new Uint8Array(20).fill(2),
+    })),
+  });
+  const claim = findClaim(attachVerdict({ transaction: {} } as OutboxEntry, verdict), 3);
+  expect(claim?.redirects).toEqual(verdict.redirects.slice(0, 256));
+});

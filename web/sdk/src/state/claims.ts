@@ -4,6 +4,8 @@ import { ClaimSchema, type Claim } from "../generated/nomadtree/v1/transaction_p
 import { isWaiting } from "../model/transaction.js";
 import { isDecided, type DecidedEntry, type OutboxEntry } from "../store/outbox-entry.js";
 
+const MAX_REDIRECT_COUNT = 256;
+
 /** Returns the claim of `entry` in an upload to `serverEpoch`, or undefined if it has none. */
 export function findClaim(entry: OutboxEntry, serverEpoch: number): Claim | undefined {
   if (!isDecided(entry)) {
@@ -13,7 +15,7 @@ export function findClaim(entry: OutboxEntry, serverEpoch: number): Claim | unde
     ClaimSchema,
     convertReceipt(entry) ?? entry.verdictMessage.claim ?? create(ClaimSchema),
   );
-  const { timestamp, fallbackIndexes, stamp } = entry.verdictMessage;
+  const { timestamp, fallbackIndexes, redirects, stamp } = entry.verdictMessage;
   const origin = stamp?.origin ?? 0n;
   // The clocks of a restored cluster can be behind the lost commits. The claim must then precede
   // whatever has followed the work in any epoch, and the origin follow whatever has preceded it.
@@ -22,6 +24,7 @@ export function findClaim(entry: OutboxEntry, serverEpoch: number): Claim | unde
   } else if (entry.verdict.status === "committed") {
     claim.timestamp = timestamp;
     claim.fallbackIndexes = fallbackIndexes;
+    claim.redirects = redirects.slice(0, MAX_REDIRECT_COUNT);
   } else if (origin > timestamp) {
     claim.timestamp = timestamp;
   } else {

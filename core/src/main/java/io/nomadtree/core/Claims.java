@@ -3,6 +3,7 @@ package io.nomadtree.core;
 import io.nomadtree.protocol.Claim;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.Receipt;
+import io.nomadtree.protocol.Redirect;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.Verdict;
 import io.nomadtree.protocol.VerdictStatus;
@@ -12,7 +13,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Derives claims from verdicts, also from those that releases before 0.4.0 have stored. */
 public final class Claims {
+  private static final int MAX_REDIRECT_COUNT = 256;
+
   private Claims() {}
+
+  /** Returns those of {@code redirects} that a claim holds. */
+  public static List<Redirect> limitRedirects(List<Redirect> redirects) {
+    return redirects.subList(0, Math.min(redirects.size(), MAX_REDIRECT_COUNT));
+  }
 
   /** Returns whether {@code verdict} has left recovered work in the inbox. */
   public static boolean isWaiting(Verdict verdict) {
@@ -36,7 +44,8 @@ public final class Claims {
       claim
           .setTimestamp(verdict.getTimestamp())
           .clearFallbackIndexes()
-          .addAllFallbackIndexes(verdict.getFallbackIndexesList());
+          .addAllFallbackIndexes(verdict.getFallbackIndexesList())
+          .addAllRedirects(limitRedirects(verdict.getRedirectsList()));
     } else if (origin > verdict.getTimestamp()) {
       claim.setTimestamp(verdict.getTimestamp());
     } else {

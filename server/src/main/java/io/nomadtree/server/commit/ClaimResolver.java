@@ -1,11 +1,13 @@
 package io.nomadtree.server.commit;
 
 import io.nomadtree.core.Claims;
+import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Placeholders;
 import io.nomadtree.core.codec.DecodedOperation;
 import io.nomadtree.protocol.Claim;
 import io.nomadtree.protocol.EpochOrigin;
 import io.nomadtree.protocol.Receipt;
+import io.nomadtree.protocol.Redirect;
 import io.nomadtree.protocol.Resolve;
 import io.nomadtree.protocol.Stamp;
 import io.nomadtree.protocol.Transaction;
@@ -119,7 +121,7 @@ record ClaimResolver(UploadContext upload, Chain chain, ResolutionTracker resolu
         .orElse(Long.MAX_VALUE);
   }
 
-  /** The verdict stores the claim, which must so be no larger than its transaction. */
+  /** The verdict stores the claim, so its size is limited. */
   private static Claim limitClaim(Claim presented, QueuedTransaction queued) {
     int operationCount = queued.transaction().operations().size();
     return Claim.newBuilder()
@@ -127,7 +129,23 @@ record ClaimResolver(UploadContext upload, Chain chain, ResolutionTracker resolu
         .setHasUnknownFallbacks(presented.getHasUnknownFallbacks())
         .addAllFallbackIndexes(
             presented.getFallbackIndexesList().stream().limit(operationCount).toList())
+        .addAllRedirects(
+            Claims.limitRedirects(presented.getRedirectsList()).stream()
+                .filter(ClaimResolver::hasNodeIds)
+                .map(
+                    redirect ->
+                        Redirect.newBuilder()
+                            .setOperationIndex(redirect.getOperationIndex())
+                            .setFrom(redirect.getFrom())
+                            .setTo(redirect.getTo())
+                            .build())
+                .toList())
         .build();
+  }
+
+  private static boolean hasNodeIds(Redirect redirect) {
+    return redirect.getFrom().size() == NodeId.BYTE_COUNT
+        && redirect.getTo().size() == NodeId.BYTE_COUNT;
   }
 
   private static Claim createClaimAbove(long timestamp) {
@@ -162,7 +180,8 @@ record ClaimResolver(UploadContext upload, Chain chain, ResolutionTracker resolu
       long shared = envelope.getEpoch() == 0 ? 0 : epochs.getSharedThrough(envelope.getEpoch());
       cut = Math.max(shared == 0 ? storedCut : shared, epochs.findCutBelow(0));
     }
-    return new RecoveredWork(claim, stamp, cut, upload.request().getIsExactOrder(), isOrderUnknown);
+    return new RecoveredWork(
+        claim, stamp, envelope.getBase(), cut, upload.request().getIsExactOrder(), isOrderUnknown);
   }
 
   private Result inheritClaim(QueuedTransaction retry, TransactionFact waiting) {
@@ -181,7 +200,7 @@ record ClaimResolver(UploadContext upload, Chain chain, ResolutionTracker resolu
     // The server can have retried the work anywhere in the lost history.
     Claim.Builder inherited =
         cut != Epochs.UNLIMITED && (claim.getTimestamp() == 0 || claim.getTimestamp() > cut)
-            ? createClaimAbove(cut).toBuilder()
+            ? createClaimAbove(cut).toBuilder().addAllRedirects(claim.getRedirectsList())
             : claim.toBuilder().clearFallbackIndexes();
     inherited.setHasUnknownFallbacks(claim.getHasUnknownFallbacks());
     // Only its device has the operations of a placeholder.

@@ -51,7 +51,10 @@ record FieldGuards(
     GuardFailure failure = checkGuard(field, cell, current);
     boolean runsFallback =
         failure != null && FieldRules.allowsFallback(failure) && !field.otherwise().isEmpty();
-    if (field.kind() != OperationKind.EXPECT && !runsFallback) {
+    boolean isNewValue = field.isOverwrite() && TextDigests.areEqual(current, operand);
+    boolean isRepetition =
+        isNewValue && successors.hasConcurrentEdit(Fact.ofField(cell.node(), cell.name()));
+    if (field.kind() != OperationKind.EXPECT && !runsFallback && !isRepetition) {
       successors.checkField(cell, field.kind());
       if (!cell.node().equals(field.node())) {
         successors.checkForwardedAddition(resolver.getFormerTargets(), cell.name());
@@ -68,8 +71,8 @@ record FieldGuards(
               TextDigests.getReplacedBytes(current) > Failure.MAX_FOUND_VALUE_BYTES
                   ? null
                   : tree.getValue(cell),
-          hasObserved(field, current),
-          TextDigests.areEqual(current, operand),
+          isRepetition || hasObserved(field, current),
+          isNewValue,
           GuardFailure.VALUE_CHANGED);
       if (access.isLimitedToOwnWrites()) {
         author.requireOwnWrites(List.of(fact));

@@ -184,8 +184,40 @@ final class NodeResolver {
     if (writer.stamp() != null) {
       merges.holdersBySlot.forEach(this::protectNameLookup);
     }
+    if (!merges.holdersBySlot.isEmpty() && contradictsClaim(node, target)) {
+      throw FailedGuard.ofEndedNode(node);
+    }
     chain.addRedirect(node, target);
     return target;
+  }
+
+  /**
+   * Throws if an ensure goes to the same {@code parent} as at its first commit, but the name has
+   * another holder than {@code child} there.
+   */
+  void requireClaimedChild(NodeId requestedParent, String name, NodeId parent, NodeId child) {
+    if (listClaimedTargets(requestedParent).contains(parent)
+        && contradictsClaim(NodeId.ofEnsured(requestedParent, name), child)) {
+      throw FailedGuard.ofEndedNode(requestedParent);
+    }
+  }
+
+  /**
+   * Returns whether the first commit has forwarded {@code node}, but not to {@code target} or to a
+   * node that merges lead there. A change of a name that preceded it has then yet to return.
+   */
+  private boolean contradictsClaim(NodeId node, NodeId target) {
+    List<NodeId> claimed = listClaimedTargets(node);
+    return !claimed.isEmpty()
+        && !claimed.contains(target)
+        && claimed.stream()
+            .filter(first -> !hasNeverExisted(first))
+            .noneMatch(first -> target.equals(followMerges(first, new MergePath())));
+  }
+
+  private List<NodeId> listClaimedTargets(NodeId node) {
+    RecoveredWork recovered = chain.getRecoveredWork();
+    return recovered == null ? List.of() : recovered.listClaimedTargets(node);
   }
 
   /** A change of the name's holder that returns in the other order would change the target. */

@@ -22,6 +22,8 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The guards and effects of insert, ensure, move and rename. */
 record PositionGuards(
@@ -97,6 +99,7 @@ record PositionGuards(
     }
     if (isForwarded) {
       successors.checkUse(node);
+      resolver.requireClaimedChild(requestedParent, name, parent, node);
       forwardEnsuredId(requestedParent, name, node, writer);
     }
   }
@@ -136,14 +139,12 @@ record PositionGuards(
     effects.lockStructure(node);
     Header header = resolver.requireLive(node, Grants.Right.WRITE);
     NodeId parent = forwardParent(NodeId.of(move.getParent()), header.name());
-    successors.checkRelocation(Fact.ofParent(node));
     boolean isInPlace = header.parent().equals(parent);
-    author.requireOverwritable(
+    requireRelocatable(
         Fact.ofParent(node),
         () -> Values.ofLiveReference(header.parent()),
         header.parent().toBytes().equals(move.getObservedParent()),
-        isInPlace,
-        GuardFailure.POSITION_CHANGED);
+        isInPlace);
     if (!isInPlace) {
 
       requireOutside(parent, node);
@@ -162,13 +163,11 @@ record PositionGuards(
     Header header = resolver.requireLive(node, Grants.Right.WRITE);
     boolean hasName = header.name().equals(rename.getName());
     authorizeNewName(node, header, rename.getName());
-    successors.checkRelocation(Fact.ofName(node));
-    author.requireOverwritable(
+    requireRelocatable(
         Fact.ofName(node),
         () -> Values.ofText(header.name()),
         rename.hasObservedName() && rename.getObservedName().equals(header.name()),
-        hasName,
-        GuardFailure.POSITION_CHANGED);
+        hasName);
     if (!hasName) {
 
       requireFreeName(header.parent(), rename.getName(), node);
@@ -177,6 +176,15 @@ record PositionGuards(
       author.requireOwnWrites(List.of(Fact.ofName(node)));
     }
     effects.replaceHeader(node, header.withPosition(writer, header.parent(), rename.getName()));
+  }
+
+  private void requireRelocatable(
+      Fact position, Supplier<@Nullable Value> current, boolean isObserved, boolean isNewValue) {
+    if (!(isNewValue && successors.hasConcurrentEdit(position))) {
+      successors.checkRelocation(position);
+      author.requireOverwritable(
+          position, current, isObserved, isNewValue, GuardFailure.POSITION_CHANGED);
+    }
   }
 
   /**

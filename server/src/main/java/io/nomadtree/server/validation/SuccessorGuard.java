@@ -6,6 +6,7 @@ import io.nomadtree.core.view.MergePlan;
 import io.nomadtree.protocol.OperationKind;
 import io.nomadtree.server.shard.ListSelection;
 import io.nomadtree.server.tree.Cell;
+import io.nomadtree.server.tree.FieldVersion;
 import io.nomadtree.server.tree.Header;
 import io.nomadtree.server.tree.NodeHistory;
 import io.nomadtree.server.tree.Writer;
@@ -22,6 +23,23 @@ import java.util.function.Predicate;
  */
 record SuccessorGuard(
     TreeFacts tree, FactHistory history, Chain chain, StampedFieldWriters fieldWriters) {
+
+  /**
+   * Returns whether the last write of {@code fact} is a concurrent edit. If that has written what
+   * the current edit writes, both orders give the same, and the edit needs no further check.
+   */
+  boolean hasConcurrentEdit(Fact fact) {
+    RecoveredWork work = chain.getRecoveredWork();
+    if (work == null) {
+      return false;
+    }
+    if (fact.kind() == Fact.Kind.FIELD) {
+      FieldVersion last = tree.findVersion(fact.toCell(), 0);
+      return last != null && work.isConcurrentEdit(last.writer());
+    }
+    FactHistory.Version last = history.findVersion(fact, 0, _ -> true);
+    return last != null && work.isConcurrentEdit(last.writer());
+  }
 
   /** Checks a write of {@code kind} to a field. */
   void checkField(Cell cell, OperationKind kind) {

@@ -1,9 +1,14 @@
 package io.nomadtree.simulator.deterministic;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.nomadtree.client.NodeReference;
 import io.nomadtree.client.TransactionBuilder;
+import io.nomadtree.client.view.TreeNode;
 import io.nomadtree.core.NodeId;
+import io.nomadtree.protocol.GuardFailure;
 import io.nomadtree.protocol.TransactionId;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -22,6 +27,7 @@ class ForwardedResendScriptTest extends ScriptedTestBase {
   private NodeId duplicate;
   private NodeId survivor;
   private NodeId sibling;
+  private NodeId order;
   private TransactionId forwarded;
 
   @ParameterizedTest
@@ -39,14 +45,70 @@ class ForwardedResendScriptTest extends ScriptedTestBase {
 
   @ParameterizedTest
   @EnumSource
-  void holdsAnEarlierChangeOfTheName(Work work) {
+  void followsAnEarlierChangeOfTheName(Work work) {
     BackupOperator.Backup backup = queueBehindMerge(work);
+    commit(office, this::replaceSurvivor);
+    assertCommitted(forwarded);
+    List<String> expectedResults = listResults();
+
+    restoreAndSyncInOrder(backup, rep);
+    assertWaits(forwarded, GuardFailure.NODE_ENDED);
+    syncInOrder(office, rep);
+
+    assertInboxIsEmpty();
+    assertThat(listResults()).isEqualTo(expectedResults);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void holdsAnEarlierChangeOfTheNameIfItsClaimLacksTheRedirect(Work work) {
+    BackupOperator.Backup backup = queueBehindMerge(work, /* otherRedirectCount= */ 256);
     TransactionId replacement = commit(office, this::replaceSurvivor);
     assertCommitted(forwarded);
 
     restoreAndSyncInOrder(backup, rep, office);
 
     assertWaitsFor(replacement, forwarded);
+  }
+
+  @Test
+  void ensureAdoptsTheChildThatAnEarlierRenameHasGivenItsName() {
+    share(tx -> sibling = tx.insert(bolt, "notes", Map.of()));
+    forwarded = queue(tx -> tx.add(tx.ensure(acme, "totals"), "count", 1));
+    commit(office, tx -> tx.merge(acme, bolt));
+    BackupOperator.Backup backup = createBackup();
+    commit(office, tx -> tx.rename(sibling, "totals"));
+    assertCommitted(forwarded);
+
+    restoreAndSyncInOrder(backup, rep, office);
+
+    assertInboxIsEmpty();
+    assertThat(findId("/east/bolt/totals")).isEqualTo(sibling);
+    assertThat(getNumber("/east/bolt/totals", "count")).isOne();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void followsANewMergeOfItsFirstTarget(Work work) {
+    BackupOperator.Backup backup = queueBehindMerge(work);
+    assertCommitted(forwarded);
+    restoreAndSyncInOrder(backup, office);
+    commit(office, tx -> tx.insert(west, "current", Map.of()));
+    commit(office, tx -> tx.merge(bolt, west));
+
+    syncInOrder(rep, office);
+
+    assertInboxIsEmpty();
+  }
+
+  /** Returns what each kind of {@link Work} writes at the holder of the name. */
+  private List<String> listResults() {
+    TreeNode moved = rep.getDevice().read(view -> view.getNode(order));
+    return List.of(
+        String.valueOf(findId("/east/bolt/current/4711")),
+        String.valueOf(findId("/east/bolt/current/totals")),
+        getNode("/east/bolt/current").fields().toString(),
+        moved.parent() + " " + moved.fields());
   }
 
   @Test
@@ -78,17 +140,24 @@ class ForwardedResendScriptTest extends ScriptedTestBase {
   }
 
   private BackupOperator.Backup queueBehindMerge(Work work) {
+    return queueBehindMerge(work, /* otherRedirectCount= */ 0);
+  }
+
+  private BackupOperator.Backup queueBehindMerge(Work work, int otherRedirectCount) {
     share(
         tx -> {
           duplicate = tx.insert(acme, "current", Map.of());
           survivor = tx.insert(bolt, "current", Map.of());
           sibling = tx.insert(bolt, "notes", Map.of());
         });
-    NodeId order = insertOnShard(1, west);
+    order = insertOnShard(1, west);
     sync(rep);
     forwarded =
         queue(
             tx -> {
+              for (int count = 0; count < otherRedirectCount; count++) {
+                tx.add(acme, "visits", 1);
+              }
               switch (work) {
                 case INSERT -> tx.insert(duplicate, "4711", Map.of());
                 case ENSURE -> tx.ensure(duplicate, "totals");

@@ -17,7 +17,9 @@ import io.nomadtree.protocol.VerdictStatus;
 import io.nomadtree.server.auth.Principal;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junitpioneer.jupiter.cartesian.CartesianTest;
 
 /** Lost work returns in another order than it had committed, and commits without a person. */
@@ -133,6 +135,73 @@ class ResendScriptTest extends ScriptedTestBase {
     assertThat(getVerdict(sale).getNewFallbackIndexesList()).containsExactly(1);
     assertThat(getNode("/west/acme/4711").getText("status")).isEqualTo("backorder");
     assertThat(getNumber("/west/acme", "stock")).isEqualTo(20);
+  }
+
+  @CartesianTest
+  void equalEditsCommitInAnyOrder(
+      @CartesianTest.Values(strings = {"set", "move", "rename"}) String kind,
+      @CartesianTest.Values(booleans = {false, true}) boolean isReversed) {
+    BackupOperator.Backup backup = createBackup();
+    Consumer<TransactionBuilder> edit =
+        tx -> {
+          switch (kind) {
+            case "set" -> tx.set(acme, "phone", "2");
+            case "move" -> tx.move(acme, east);
+            default -> tx.rename(acme, "acme-ltd");
+          }
+        };
+    commit(rep, tx -> tx.add(bolt, "visits", 1));
+    commit(office, edit);
+    commit(rep, edit);
+
+    restoreAndSyncInOrder(backup, isReversed ? rep : office, isReversed ? office : rep);
+
+    assertInboxIsEmpty();
+  }
+
+  @Test
+  void editThatHadSeenAnEqualOneWaitsForTheEditBetweenThem() {
+    SimulatedDevice clerk = addDevice(Principal.createAdministrator("clerk"));
+    BackupOperator.Backup backup = createBackup();
+    commit(office, tx -> tx.set(acme, "phone", "2"));
+    sync(clerk);
+    commit(clerk, tx -> tx.set(acme, "phone", "3"));
+    sync(rep);
+    commit(rep, tx -> tx.set(acme, "phone", "2"));
+
+    restoreAndSyncInOrder(backup, office, rep, clerk);
+
+    assertThat(getNode("/west/acme").getText("phone")).isEqualTo("2");
+    assertInboxIsEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void editOfAnUncarriedFieldCommitsIfNothingElseHasWrittenIt() {
+    rep.getDevice().subscribe(List.of(Subscription.newBuilder().setPath("/").setDepth(1).build()));
+    BackupOperator.Backup backup = createBackup();
+    commit(rep, tx -> tx.add(west, "visits", 1));
+    commit(rep, tx -> tx.set(acme, "phone", "2"));
+
+    restoreAndSyncInOrder(backup, rep);
+
+    assertInboxIsEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void skipOrConsentRestoresASetThatReturnsBehindALaterMaximum() {
+    BackupOperator.Backup backup = createBackup();
+    TransactionId correction = commit(rep, tx -> tx.set(acme, "stock", 5));
+    commit(office, tx -> tx.max(acme, "stock", 8));
+    restoreAndSyncInOrder(backup, office, rep);
+    int afterSkip = getNumber("/west/acme", "stock");
+
+    Retry retry = createRetry(correction);
+    rep.getDevice().previewRetry(retry).forEach(retry::consent);
+    var _ = getVerdict(queueRetry(retry));
+
+    assertThat(List.of(afterSkip, getNumber("/west/acme", "stock"))).contains(8);
   }
 
   @CartesianTest

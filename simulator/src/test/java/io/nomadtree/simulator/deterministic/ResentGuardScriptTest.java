@@ -55,7 +55,7 @@ class ResentGuardScriptTest extends ScriptedTestBase {
   }
 
   @Test
-  void secondOfTwoEqualEditsWaits() {
+  void secondOfTwoEqualDeletesWaits() {
     BackupOperator.Backup backup = createBackup();
     share(tx -> tx.add(bolt, "stock", 1));
     List<TransactionId> edits = new ArrayList<>();
@@ -72,7 +72,7 @@ class ResentGuardScriptTest extends ScriptedTestBase {
 
     List.of(office, rep).forEach(this::sync);
 
-    assertWaits(edits.getLast(), GuardFailure.VALUE_CHANGED);
+    assertThat(assertWaits(edits.getLast(), GuardFailure.NODE_ENDED).getOperationIndex()).isOne();
     assertThat(getNode("/west/acme").getText("phone")).isEqualTo("2");
     assertThat(findId("/west/acme/contact")).isNull();
     assertCommitted(queueRetry(createRetry(edits.getLast()).skipOperation(0).skipOperation(1)));

@@ -1,0 +1,21 @@
+# After a restore, work without a real conflict waited for a person
+
+- **Found by:** a model's review of the promises of 0.4.0 (N65), with `backup/same_value_edit_never_restored`.
+- **Symptom:** two offline reps each saved an order that also set an account's status to `active`. After a restore, the one that returned second waited, in either order.
+- **Cause:** a replayed edit passed only by its observed value, and conflicted with every successor's write.
+- **Fix:** an edit also passes if the fact already has its new value from a concurrent edit: one of another store, whose origin is above the edit's base. It changes nothing, and still stores its stamp.
+- **Rejected by reasoning:** accepting any equal value. An edit that set a field back would then commit before the edit that it had undone, which would wait for a person. Today both commit without one. `editThatHadSeenAnEqualOneWaitsForTheEditBetweenThem` holds that.
+- **Cost:** none for other work. Not measured.
+- **Test:** `ResendScriptTest.equalEditsCommitInAnyOrder`, whose six cases failed before.
+
+## What still waits
+
+No code was tried for these. In the first three, the server sees the same upload and the same tree in two histories, and a commit is wrong in one.
+
+| Work | The history in which a commit is wrong |
+|---|---|
+| A delete of a partly carried subtree, with a base above the cut | A lost move had taken a child out, and has not returned. The delete would discard it |
+| A delete or merge of a referenced node, likewise | A lost `repoint` had removed the reference, so the author's view lacked it |
+| An `expect` behind a successor's write | The successor closed a period, and new work has read the totals since. The order would enter the period although its guard is false |
+| An edit that observed nothing: of an uncarried field, or by SDK 0.1.0 | None. But if a lost order had added to the field before, the order would wait in place of the edit. `editOfAnUncarriedFieldCommitsIfNothingElseHasWrittenIt` is expected to fail |
+| The second of two deletes of one node | A delete without effect stores no stamp, so a lost `ensure` between the two would reopen the node unnoticed. For an inserted node it looks safe. `secondOfTwoEqualDeletesWaits` accepts it |
