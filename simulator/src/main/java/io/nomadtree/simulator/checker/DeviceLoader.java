@@ -23,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  * copies of a verdict are equal, and that watermarks rise and cover the device's own commits.
  */
 final class DeviceLoader {
+  private static final int MAX_CLAIMED_REDIRECT_COUNT = 256;
+
   private final HistoryIndex history;
   private final Findings findings;
   private final DeviceEntry device;
@@ -188,6 +190,9 @@ final class DeviceLoader {
       claim.setTimestamp(Math.min(claim.getTimestamp(), lost.getTimestamp()));
     } else if (lost.getStatus() == VerdictStatus.COMMITTED) {
       claim.setTimestamp(lost.getTimestamp()).addAllFallbackIndexes(lost.getFallbackIndexesList());
+      lost.getRedirectsList().stream()
+          .limit(MAX_CLAIMED_REDIRECT_COUNT)
+          .forEach(claim::addRedirects);
     } else if (origin > lost.getTimestamp()) {
       claim.setTimestamp(lost.getTimestamp());
     }

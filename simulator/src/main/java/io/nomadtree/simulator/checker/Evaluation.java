@@ -27,6 +27,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -79,6 +80,7 @@ final class Evaluation {
   private boolean isParentForwarded;
   private boolean readsHistory;
   private boolean isUnobserved;
+  private boolean repeatsConcurrentEdit;
 
   /** The named node that has ended or is missing, if that is the failure. */
   private @Nullable ByteString unavailableId;
@@ -138,6 +140,13 @@ final class Evaluation {
   /** Returns whether it passes by history alone, and replaces what it has not observed. */
   boolean isUnobserved() {
     return isUnobserved;
+  }
+
+  /**
+   * Returns whether it passes by the second sentence of clause 1 of the rule for recovered work.
+   */
+  boolean repeatsConcurrentEdit() {
+    return repeatsConcurrentEdit;
   }
 
   /** Returns the passed nodes that stand for a named node, and not for one of its ancestors. */
@@ -241,6 +250,9 @@ final class Evaluation {
             ? Identifiers.getEnsuredId(parent.getId(), ensure.getName())
             : holder.getId();
     requireFreeName(parent, ensure.getName(), nodeId);
+    if (listClaimedTargets(ensure.getParent()).contains(parent.getId())) {
+      requireClaimedTarget(tree.getNode(ensure.getParent()), requestedId, nodeId);
+    }
     addRedirect(requestedId, nodeId);
     return operation.toBuilder().setEnsure(ensure.toBuilder().setParent(parent.getId())).build();
   }
@@ -410,7 +422,8 @@ final class Evaluation {
 
   private void checkOverwrite(
       GuardFailure kind, Fact fact, boolean isObserved, boolean isNewValue) {
-    if (isObserved || (isNewValue && chain.allowsRepetition())) {
+    repeatsConcurrentEdit = isNewValue && isConcurrentEdit(tree.getHistory(fact).findLastWrite());
+    if (isObserved || repeatsConcurrentEdit || (isNewValue && chain.allowsRepetition())) {
       return;
     }
     readsHistory = true;
@@ -418,6 +431,22 @@ final class Evaluation {
     if (!chain.isUnchanged(fact, chain.getEffectiveBase())) {
       addFailure(FailedGuard.of(kind, List.of(fact)));
     }
+  }
+
+  private boolean isConcurrentEdit(@Nullable Write write) {
+    Recovery own = chain.getRecovery();
+    Recovery other = write == null ? null : write.transaction().getRecovery();
+    if (own == null || write == null || other == null) {
+      return false;
+    }
+    TransactionEntry waiting = own.waitingAttempt();
+    long base = (waiting == null ? chain.getTransaction() : waiting.decodeContent()).getBase();
+    return switch (write.kind()) {
+      case SET, REPOINT, MOVE, RENAME ->
+          other.stamp().getHomeKey() != own.stamp().getHomeKey()
+              && other.stamp().getOrigin() > base;
+      default -> false;
+    };
   }
 
   /** Checks the target of a reference, and returns the value to store. */
@@ -478,9 +507,36 @@ final class Evaluation {
           unseen == null ? null : new Requirement(unseen, childName, permission);
       requirements.add(new Requirement(target, childName, permission, alternative));
     }
+    if (!forwarding.lookups().isEmpty()) {
+      requireClaimedTarget(node, node.getId(), target.getId());
+    }
     merges.add(ending.write());
     addRedirect(node.getId(), target.getId());
     return target;
+  }
+
+  /** By clause 4, {@code named} counts as ended if {@code from} has led elsewhere at first. */
+  private void requireClaimedTarget(ModelNode named, ByteString from, ByteString to)
+      throws InapplicableException {
+    List<ByteString> claimedIds = listClaimedTargets(from);
+    boolean isReached =
+        claimedIds.contains(to)
+            || claimedIds.stream()
+                .flatMap(id -> Stream.ofNullable(tree.findNode(id)))
+                .flatMap(node -> Stream.ofNullable(Forwarding.follow(node).target()))
+                .anyMatch(target -> target.getId().equals(to));
+    if (!claimedIds.isEmpty() && !isReached) {
+      noteUnavailable(named.getId());
+      throw abort(createEndedFailure(named));
+    }
+  }
+
+  private List<ByteString> listClaimedTargets(ByteString from) {
+    return Stream.ofNullable(chain.getRecovery())
+        .flatMap(recovery -> recovery.claim().getRedirectsList().stream())
+        .filter(redirect -> redirect.getFrom().equals(from))
+        .map(Redirect::getTo)
+        .toList();
   }
 
   private void addRedirect(ByteString from, ByteString to) {

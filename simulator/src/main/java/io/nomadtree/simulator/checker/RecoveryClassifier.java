@@ -2,6 +2,7 @@ package io.nomadtree.simulator.checker;
 
 import io.nomadtree.protocol.Claim;
 import io.nomadtree.protocol.EpochOrigin;
+import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.Omission;
 import io.nomadtree.protocol.Operation;
 import io.nomadtree.protocol.Receipt;
@@ -214,7 +215,10 @@ final class RecoveryClassifier {
       if (predecessor.isCommitted()
           ? predecessor.getVerdict().getNewFallbackIndexesCount() > 0
               || (pendingCount <= 0 && predecessor.getVerdict().getClaim().getTimestamp() != 0)
-          : predecessor.getVerdict().hasClaim()) {
+          : predecessor.getVerdict().hasClaim()
+              || (pendingCount <= 0
+                  && predecessor.getVerdict().getError().getCode()
+                      != ErrorCode.FAILED_BEFORE_RESTORE)) {
         return true;
       }
       later = predecessor;

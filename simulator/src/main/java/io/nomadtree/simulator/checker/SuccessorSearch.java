@@ -45,7 +45,7 @@ final class SuccessorSearch {
         Objects.requireNonNullElseGet(
             evaluation.getOutcome(),
             () -> Outcome.createPlain(chain.getTransaction(), chain.getIndex()));
-    if (!outcome.runsFallback()) {
+    if (!outcome.runsFallback() && !evaluation.repeatsConcurrentEdit()) {
       search.checkWrites(outcome.nodeId(), evaluation);
     }
     return List.copyOf(search.successors);

@@ -143,8 +143,12 @@ final class Verdicts {
   }
 
   static String formatClaim(Claim claim) {
-    return "claim(timestamp=%x, origin=%x, fallbacks=%s)"
-        .formatted(claim.getTimestamp(), claim.getOrigin(), claim.getFallbackIndexesList());
+    return "claim(timestamp=%x, origin=%x, fallbacks=%s, redirectCount=%d)"
+        .formatted(
+            claim.getTimestamp(),
+            claim.getOrigin(),
+            claim.getFallbackIndexesList(),
+            claim.getRedirectsCount());
   }
 
   static String formatVerdict(Verdict verdict) {

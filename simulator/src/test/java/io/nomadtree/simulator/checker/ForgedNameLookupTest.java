@@ -17,6 +17,7 @@ import static io.nomadtree.simulator.checker.Scenario.getEnsuredId;
 import com.google.protobuf.ByteString;
 import io.nomadtree.protocol.Operation;
 import io.nomadtree.simulator.checker.Scenario.Upload;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.cartesian.CartesianTest;
@@ -59,20 +60,34 @@ class ForgedNameLookupTest {
       @Values(strings = {"rename", "move"}) String change,
       @Values(booleans = {false, true}) boolean waits) {
     long cut = mergeAcme(BOLT);
-    Upload lost = office.commit(createChange(change), insert(BOLT, "contact"));
-    Upload later = addForwarding(rep.send(createReference()), lost.getNodeId(1)).commit();
+    // It keeps the holder, so that the claim of the lookup does not hold that back.
+    Upload lost =
+        office.commit(
+            change.equals("rename") ? rename(BOLT_CONTACT, "contact") : move(BOLT_CONTACT, BOLT));
+    Upload later = addForwarding(rep.send(createReference()), BOLT_CONTACT).commit();
     scenario.restoreBackup(cut);
     Upload successor = addForwarding(rep.resend(later), BOLT_CONTACT).commit();
 
     Upload resend = office.resend(lost);
     if (waits) {
-      // Without operation 0, the insert finds its name taken, which ends the evaluation.
       resend.waitFor(successor.getOperation(0), 0);
     } else {
       resend.commit();
     }
 
     scenario.assertJudged(waits);
+  }
+
+  @Test
+  void reportsALookupThatReachesAnotherNodeThanItsClaim() {
+    long cut = mergeAcme(BOLT);
+    Upload lost = office.commit(createChange("rename"), insert(BOLT, "contact"));
+    Upload later = addForwarding(rep.send(createReference()), lost.getNodeId(1)).commit();
+    scenario.restoreBackup(cut);
+
+    addForwarding(rep.resend(later), BOLT_CONTACT).commit();
+
+    scenario.assertViolates(Promise.SERIALIZABLE, "NODE_ENDED");
   }
 
   @ParameterizedTest

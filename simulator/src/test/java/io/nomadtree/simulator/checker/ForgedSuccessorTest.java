@@ -57,13 +57,13 @@ class ForgedSuccessorTest {
   /** The resend, and its successor. Operation 0 of the latter conflicts. */
   static Stream<Arguments> listConflicts() {
     return Stream.of(
-        createCase("set, set", set(ACME, "phone", "1"), set(ACME, "phone", "1")),
+        createCase("set, set", set(ACME, "phone", "2"), set(ACME, "phone", "1")),
         createCase("add, set", add(ACME, "stock", 0), set(ACME, "stock", 40)),
         createCase("set, add", set(ACME, "stock", 10), add(ACME, "stock", 0)),
         createCase("add, max", add(ACME, "stock", 1), max(ACME, "stock", 5)),
         createCase("max, min", max(ACME, "stock", 12), min(ACME, "stock", 20)),
-        createCase("move, move", move(ACME, WEST), move(ACME, WEST)),
-        createCase("rename, rename", rename(ACME, "acme"), rename(ACME, "acme")),
+        createCase("move, move", move(ACME, EAST), move(ACME, WEST)),
+        createCase("rename, rename", rename(ACME, "apex"), rename(ACME, "acme")),
         createCase("rename, merge into it", rename(BOLT, "volt"), merge(TERMS, BOLT)),
         createCase("move, merge into it", move(BOLT, WEST), merge(TERMS, BOLT)),
         createCase("delete, ensure", delete(ACME_ORDERS), ensure(ACME, "orders")),
@@ -84,6 +84,9 @@ class ForgedSuccessorTest {
         createCase("max, max", max(ACME, "stock", 11), max(ACME, "stock", 12)),
         createCase("min, min", min(ACME, "stock", 9), min(ACME, "stock", 8)),
         createCase("ensure, ensure", ensure(BOLT, "orders"), ensure(BOLT, "orders")),
+        createCase("equal sets", set(ACME, "phone", "2"), set(ACME, "phone", "2")),
+        createCase("equal moves", move(ACME, EAST), move(ACME, EAST)),
+        createCase("equal renames", rename(ACME, "apex"), rename(ACME, "apex")),
         createCase("other fields", set(ACME, "phone", "2"), set(ACME, "stock", 2)),
         createCase("move, rename", move(ACME, EAST), rename(ACME, "apex")),
         createCase("sibling inserts", insert(ACME, "4711"), insert(ACME, "4712")),
