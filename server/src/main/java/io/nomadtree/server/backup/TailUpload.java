@@ -43,7 +43,7 @@ public final class TailUpload {
         createUpload(chunk)
             .setEpoch(request.getEpoch())
             .addAllEpochOrigins(request.getTailOriginsList())
-            .setKnownPast(request.getFirstTimestamp());
+            .setKnownPast(Math.max(request.getFirstTimestamp(), request.getReplayedThrough()));
     return router
         .callOwner(upload.getHomeKey(), ShardRequest.newBuilder().setUpload(upload))
         .thenApply(response -> response.getUpload().getBatch().getVerdictsList())

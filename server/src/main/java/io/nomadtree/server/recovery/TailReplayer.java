@@ -18,6 +18,7 @@ import io.nomadtree.server.shard.TransactionStore;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Replays the verdicts above a restore's cut, one chunk at a time, and then opens the cluster. Each
@@ -34,7 +35,8 @@ public record TailReplayer(
     Epochs epochs,
     List<EpochOrigin> laterOrigins,
     Set<TransactionId> excludedIds,
-    Listener listener) {
+    Listener listener,
+    AtomicLong replayedThrough) {
   /** What has become of a transaction of the tail. */
   public enum Outcome {
     COMMITTED,
@@ -64,7 +66,13 @@ public record TailReplayer(
       Listener listener) {
     Epochs epochs = loader.finishCut(horizon, lostCeiling, /* awaitsTail= */ true);
     return new TailReplayer(
-        loader.getClient(), loader.getAwaiter(), epochs, laterOrigins, excludedIds, listener);
+        loader.getClient(),
+        loader.getAwaiter(),
+        epochs,
+        laterOrigins,
+        excludedIds,
+        listener,
+        new AtomicLong());
   }
 
   /** Call it for the chunks in the order of their last verdicts. */
@@ -87,6 +95,8 @@ public record TailReplayer(
     while (!remaining.isEmpty()) {
       List<Verdict> verdicts = sendTransactions(chunk, remaining);
       for (int index = 0; index < verdicts.size(); index++) {
+        // The rules compare later work with the sources of copies only up to this timestamp.
+        replayedThrough.accumulateAndGet(verdicts.get(index).getTimestamp(), Math::max);
         StoredTransaction original = remaining.get(index);
         listener.onOutcome(
             getOutcome(original, verdicts.get(index)), original, verdicts.get(index));
@@ -124,6 +134,7 @@ public record TailReplayer(
         BackupRequest.newBuilder()
             .setEpoch(epochs.getCurrent())
             .setFirstTimestamp(epochs.getFirstTimestamp())
+            .setReplayedThrough(replayedThrough.get())
             .addAllTailOrigins(laterOrigins)
             .setReplayPage(BackupFormat.encodeChunkPage(part.build()));
     return awaiter

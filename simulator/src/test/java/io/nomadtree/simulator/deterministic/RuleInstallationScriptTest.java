@@ -19,6 +19,7 @@ import io.nomadtree.server.commit.Trials;
 import io.nomadtree.server.proto.GrantSet;
 import io.nomadtree.server.proto.RpcMessage;
 import io.nomadtree.server.proto.Trial;
+import io.nomadtree.server.recovery.TailReplayer;
 import io.nomadtree.server.restore.Cut;
 import io.nomadtree.server.rules.RuleCommits;
 import io.nomadtree.server.rules.RuleParser;
@@ -153,6 +154,32 @@ final class RuleInstallationScriptTest extends ArchiveRestoreTestBase {
     assertThat(target.listVerdicts())
         .extracting(Verdict::getStatus)
         .containsOnly(VerdictStatus.COMMITTED);
+  }
+
+  @Test
+  void replayAcceptsACopyOfAPriceThatTheTailHasSet() {
+    SimulatedDevice rep = addDevice();
+    transact(
+        "{'op':'insert','parent':'/','name':'sku','fields':{'price':10}},"
+            + "{'op':'insert','parent':'/','name':'orders'}");
+    call(
+        "POST /v1/rules/set",
+        "{'rules':[{'path':'/orders/*','fields':"
+            + "{'price':{'copyOf':{'reference':'product','path':'/sku'}}}}]}");
+    Verdict cut = commitAndArchive(rep);
+    transact("{'op':'set','node':'/sku','field':'price','value':12}");
+    transact(
+        "{'op':'insert','parent':'/orders',"
+            + "'fields':{'price':12,'product':{'ref':'/sku','pinned':true}}}");
+    commitAndArchive(rep);
+    Target target = createTarget();
+    TailOperator operator = new TailOperator(target.simulation, target.cluster, target.store);
+
+    operator.restoreArchive(Cut.Target.ofTimestamp(cut.getTimestamp()), Set.of());
+
+    assertThat(operator.getOutcomes().values())
+        .hasSize(3)
+        .containsOnly(TailReplayer.Outcome.COMMITTED);
   }
 
   private JsonNode sell(int count) {
