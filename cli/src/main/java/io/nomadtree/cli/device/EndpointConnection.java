@@ -20,12 +20,14 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Connects the SDK to the cluster that the command line selects. The URLs and the token are read
- * before each request. Offline work needs neither, and uses the token only to select its subject.
+ * Connects the SDK to the cluster that the command line selects. The URLs, the token and a changed
+ * CA file are read before each request. Offline work needs neither, and uses the token only to
+ * select its subject.
  */
 public final class EndpointConnection implements Connection {
   private final ConnectionOptions options;
   private @Nullable Connection delegate;
+  private long caModifiedMillis;
 
   private EndpointConnection(ConnectionOptions options) {
     this.options = options;
@@ -63,9 +65,15 @@ public final class EndpointConnection implements Connection {
   }
 
   private synchronized Connection getDelegate() {
-    if (delegate == null) {
-      Path caFile = resolveEndpoint().caFile();
-      delegate = caFile == null ? new OkHttpConnection() : OkHttpConnection.createTrusting(caFile);
+    Path caFile = resolveEndpoint().caFile();
+    long modifiedMillis = caFile == null ? 0 : caFile.toFile().lastModified();
+    if (delegate == null || modifiedMillis != caModifiedMillis) {
+      Connection replacement =
+          caFile == null ? new OkHttpConnection() : OkHttpConnection.createTrusting(caFile);
+      // That ends only idle connections.
+      close();
+      delegate = replacement;
+      caModifiedMillis = modifiedMillis;
     }
     return delegate;
   }
