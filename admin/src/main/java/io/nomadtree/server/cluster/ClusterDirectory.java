@@ -30,7 +30,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.function.UnaryOperator;
@@ -186,8 +185,22 @@ public record ClusterDirectory(Path path) {
     return files;
   }
 
+  /** Keeps an active node in cluster.json, also if all of its nodes are leaving the cluster. */
+  public void recordActiveNodes(ClusterStatus status) throws IOException {
+    DirectoryLock.runLocked(
+        path,
+        () -> {
+          ClusterManifest manifest = readManifest();
+          ClusterManifest extended = manifest.addActiveNodes(status.mapActiveNodeUrls());
+          if (!extended.equals(manifest)) {
+            writeManifest(extended);
+          }
+          return this;
+        });
+  }
+
   /** Takes a removed node out of cluster.json, so that its subdirectory can be deleted. */
-  void removeNode(int nodeId, Map<Integer, String> activeUrlsByNodeId) throws IOException {
+  void removeNode(int nodeId) throws IOException {
     DirectoryLock.runLocked(
         path,
         () -> {
@@ -196,7 +209,7 @@ public record ClusterDirectory(Path path) {
             DurableFiles.writePublicFile(
                 path.resolve(TEMPLATE_FILE), Files.readString(getConfigurationFile(nodeId)));
           }
-          writeManifest(manifest.removeEntry(nodeId, activeUrlsByNodeId));
+          writeManifest(manifest.removeEntry(nodeId));
           return this;
         });
   }

@@ -48,19 +48,20 @@ record ClusterManifest(List<NodeEntry> nodes) {
             .toList());
   }
 
-  /**
-   * Removes the entry unless it is the last. If no active node is listed, it first adds them all,
-   * so that commands still reach the cluster.
-   */
-  ClusterManifest removeEntry(int nodeId, Map<Integer, String> activeUrlsByNodeId) {
+  /** If no active node is listed, adds them all, so that commands still reach the cluster. */
+  ClusterManifest addActiveNodes(Map<Integer, String> activeUrlsByNodeId) {
     ClusterManifest extended = this;
     if (nodes.stream().noneMatch(entry -> activeUrlsByNodeId.containsKey(entry.id))) {
       for (Map.Entry<Integer, String> active : activeUrlsByNodeId.entrySet()) {
         extended = extended.putEntry(NodeEntry.createJoined(active.getKey(), active.getValue()));
       }
     }
-    List<NodeEntry> remaining =
-        extended.nodes.stream().filter(entry -> entry.id != nodeId).toList();
+    return extended;
+  }
+
+  /** Removes the entry unless it is the last. */
+  ClusterManifest removeEntry(int nodeId) {
+    List<NodeEntry> remaining = nodes.stream().filter(entry -> entry.id != nodeId).toList();
     return remaining.isEmpty() ? this : new ClusterManifest(remaining);
   }
 

@@ -208,9 +208,9 @@ public final class LocalCluster implements AutoCloseable {
   /** Stops a drained node if it runs here, and takes it out of cluster.json. Its files stay. */
   public void forgetNode(int nodeId) throws IOException {
     // The drained node can be the only listed one that answers.
-    ClusterStatus status =
+    directory.recordActiveNodes(
         members.client.getClusterStatus(
-            known -> known.hasNodeIn(nodeId, ClusterNode.State.REMOVED));
+            known -> known.hasNodeIn(nodeId, ClusterNode.State.REMOVED)));
     stopNode(nodeId);
     // A deployed node has run from a copy of this directory, which can be deployed again.
     if (Files.exists(directory.getConfigurationFile(nodeId))) {
@@ -218,7 +218,7 @@ public final class LocalCluster implements AutoCloseable {
           directory.getConfigurationFile(nodeId), directory.readConfiguration(nodeId));
     }
     SharedMemoryMarker.delete(layout.formatMarkerName(nodeId));
-    directory.removeNode(nodeId, status.mapActiveNodeUrls());
+    directory.removeNode(nodeId);
     members = Members.read(directory);
   }
 

@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 
 /**
  * The operating system process of a node. A handle includes the start time of its process, so it
@@ -14,13 +15,17 @@ import java.util.Optional;
 record NodeProcess(ProcessHandle handle) {
   private static final Duration KILL_TIMEOUT = Duration.ofSeconds(60);
 
-  /** Returns the process {@code pid} if its command line shows that it runs this configuration. */
-  static Optional<NodeProcess> find(long pid, Path configurationFile) {
+  /**
+   * Returns the process whose command line shows that it runs this configuration. That is {@code
+   * recordedPid}, unless the command that started the node ended before it could record the pid.
+   */
+  static Optional<NodeProcess> find(long recordedPid, Path configurationFile) {
     String expectedEnd = NodeLauncher.MAIN_CLASS + " " + configurationFile;
-    return Optional.of(pid)
-        .filter(candidate -> candidate > 0)
-        .flatMap(ProcessHandle::of)
-        .filter(handle -> handle.info().commandLine().orElse("").endsWith(expectedEnd))
+    Predicate<ProcessHandle> isNode =
+        handle -> handle.info().commandLine().orElse("").endsWith(expectedEnd);
+    return ProcessHandle.of(recordedPid)
+        .filter(isNode)
+        .or(() -> ProcessHandle.allProcesses().filter(isNode).findFirst())
         .map(NodeProcess::new);
   }
 

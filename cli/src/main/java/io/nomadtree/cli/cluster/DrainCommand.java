@@ -4,6 +4,7 @@ import io.nomadtree.cli.ConnectionOptions;
 import io.nomadtree.protocol.ClusterNode;
 import io.nomadtree.protocol.DrainNodeRequest;
 import io.nomadtree.server.cluster.AdminClient;
+import io.nomadtree.server.cluster.ClusterDirectory;
 import io.nomadtree.server.cluster.ClusterStatus;
 import io.nomadtree.server.cluster.LocalCluster;
 import java.io.IOException;
@@ -52,6 +53,11 @@ final class DrainCommand implements Callable<Integer> {
         "Node %d is %s.%n",
         nodeId, cancels ? "not draining" : "draining; 'cluster status' shows the moves");
     output.flush();
+    Optional<Path> directory = connection.getClusterDirectory();
+    if (directory.isPresent()) {
+      ClusterDirectory.open(directory.get())
+          .recordActiveNodes(client.awaitStatus(status -> status.getMapVersion() >= version));
+    }
     if (cancels || skipsWait) {
       return ExitCode.OK;
     }
@@ -63,7 +69,6 @@ final class DrainCommand implements Callable<Integer> {
     if (!ended.hasNodeIn(nodeId, ClusterNode.State.REMOVED)) {
       throw new IOException("the drain of node " + nodeId + " was cancelled");
     }
-    Optional<Path> directory = connection.getClusterDirectory();
     if (directory.isPresent()) {
       LocalCluster.open(directory.get()).forgetNode(nodeId);
     }

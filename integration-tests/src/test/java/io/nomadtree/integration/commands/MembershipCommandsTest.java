@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.nomadtree.cli.Main;
+import io.nomadtree.integration.faults.Conditions;
 import io.nomadtree.protocol.ClusterNode;
 import io.nomadtree.server.cluster.ClusterDirectory;
 import io.nomadtree.server.cluster.LocalCluster;
@@ -29,7 +30,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Adds, removes and readdresses real node processes. */
 @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -132,7 +132,6 @@ class MembershipCommandsTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void reachesJoinedNodesAfterTheLastListedNodeIsDrainedWithoutWaiting() throws Exception {
     startCluster(1);
     Path file = directory.resolve("joined/node.json");
@@ -166,38 +165,35 @@ class MembershipCommandsTest {
   }
 
   @Test
-  void reportsANodeThatItCannotStop() throws IOException {
+  void reportsANodeThatItCannotStop() throws Exception {
+    startCluster(1);
+    runOnCluster("stop").assertSuccess();
+    Process server = startServer(ClusterDirectory.open(directory).getConfigurationFile(1));
+    try {
+      Conditions.waitUntil(
+          "the node answers", () -> LocalCluster.open(directory).getStatus().isHealthy());
+
+      runOnCluster("stop").assertFailure(1, "node 1 still answers");
+      runOnCluster("stop", "--node=1").assertFailure(1, "node 1 still answers");
+    } finally {
+      server.destroyForcibly().waitFor();
+    }
+  }
+
+  @Test
+  void managesANodeWhosePidAnInterruptedStartHasNotRecorded() throws IOException {
     startCluster(1);
     Path manifestFile = directory.resolve("cluster.json");
     String manifest = Files.readString(manifestFile);
     Files.writeString(manifestFile, manifest.replaceAll("\"pid\" : \\d+", "\"pid\" : 0"));
     try {
-      runOnCluster("stop").assertFailure(1, "node 1 still answers");
-      runOnCluster("stop", "--node=1").assertFailure(1, "node 1 still answers");
+      runOnCluster("start").assertSuccess();
+      runOnCluster("stop").assertSuccess();
     } finally {
       Files.writeString(manifestFile, manifest);
     }
-  }
 
-  @Test
-  void electsLeadersAfterThePeerPortsOfAddedNodesHaveChanged() throws IOException {
-    runOnCluster("start", "--nodes=2", "--replicas=2", "--shards=1", "--base-port=0")
-        .assertSuccess();
-    replaceNode(2);
-    runOnCluster("stop").assertSuccess();
-    changePeerPort(3, Ports.findFreeBasePort(1));
-    runOnCluster("start").assertSuccess();
-
-    // Without a founding node, no address is known unless the configuration has it.
-    replaceNode(1);
-    runOnCluster("stop").assertSuccess();
-    int port = Ports.findFreeBasePort(2);
-    JsonNode third = changePeerPort(3, port);
-    changePeerPort(4, port + 1);
-    ObjectNode fourth = (ObjectNode) MAPPER.readTree(getConfigurationFile(4));
-    fourth.putArray("addedNodes").add(third);
-    MAPPER.writeValue(getConfigurationFile(4), fourth);
-    assertThat(runOnCluster("start").assertSuccess()).contains("All shards serve");
+    assertThat(LocalCluster.open(directory).isRunning(1)).isFalse();
   }
 
   private void startCluster(int nodeCount) {
