@@ -1172,7 +1172,8 @@ test("erases a field, and reports what is pending", async () => {
 
   expect((await confirmation).message()).toContain("the fields phone of /erasure?");
   const report = page.getByLabel("Report");
-  await expectText(report, "Requested");
+  await expectText(report, `the fields phone of ${id}`);
+  await expectText(report, "by admin");
   await expectText(report, MARKUP);
   await expectText(report, "Pending: archive");
   await saveScreenshot("erasure");
