@@ -15,14 +15,14 @@ const IMAGE_SIGNATURES = {
   tif: /^(49492a00|4d4d002a)/,
   bmp: /^424d.{8}00000000/,
 };
-const PDF_SIGNATURE = /^255044462d/;
+const PDF_SIGNATURE = "255044462d";
 
 /** Returns undefined unless `content` is a PDF or an image. */
 export function findFileType(content: Uint8Array): FileType | undefined {
   const header = Array.from(content.subarray(0, HEADER_BYTES), (byte) =>
     byte.toString(16).padStart(2, "0"),
   ).join("");
-  if (PDF_SIGNATURE.test(header)) {
+  if (header.startsWith(PDF_SIGNATURE)) {
     return { extension: "pdf", isImage: false };
   }
   const image = Object.entries(IMAGE_SIGNATURES).find(([, signature]) => signature.test(header));

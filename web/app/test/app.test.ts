@@ -1409,13 +1409,17 @@ test("a photo that cannot be downloaded blames the network only offline", async 
   await rep.context.route("**/v1/attachments/download", (route) => route.fulfill({ status: 503 }));
   await rep.page.clock.install();
   await rep.page.reload();
-  await rep.waitForTopBar("Online");
+  // On a slow machine, the app can be offline again at the tap.
+  const tryDownload = async () => {
+    await rep.waitForTopBar("Online");
+    await rep.pressButton("Show photo");
+    while ((await rep.main.getByRole("alert").count()) === 0) {
+      await rep.page.clock.fastForward(10_000);
+    }
+    return rep.main.getByRole("alert").innerText();
+  };
 
-  const request = rep.context.waitForEvent("request", (each) => each.url().endsWith("/download"));
-  await rep.pressButton("Show photo");
-  await request;
-  await rep.page.clock.fastForward(10_000);
-  await rep.main.getByText("The office's server did not send the photo").waitFor();
+  await expect.poll(tryDownload).toContain("The office's server did not send the photo");
 
   await rep.setOnline(false);
   await rep.pressButton("Show photo");

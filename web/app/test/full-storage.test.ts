@@ -113,9 +113,15 @@ test("a rep makes room for a photo by removing those that the office has", async
   await rep.waitForTopBar("1 photo to send");
 
   await rep.takePhoto(9_000_000);
-  await rep.pressButton("Remove sent photos and save");
+  const retryButton = rep.page.getByRole("button", { name: "Remove sent photos and save" });
+  const success = rep.page.getByText("2 photos to send");
+  // Chromium releases the space of deleted content in the background.
+  do {
+    await retryButton.click();
+    await retryButton.or(success).waitFor();
+  } while (await retryButton.isVisible());
 
-  await rep.waitForTopBar("2 photos to send");
+  await success.waitFor();
   expect(await rep.page.getByRole("alert").count()).toBe(0);
   await rep.setOnline(true);
   await rep.waitForTopBar("All committed");
