@@ -259,6 +259,31 @@ class MirrorWriterTest {
     assertThat(postgres.queryRows("SELECT count(note) FROM busy.items")).containsExactly("0");
   }
 
+  @Test
+  void standbyFindsTheStateOfAFirstCopyThatItHasWaitedFor() throws Exception {
+    DatabaseAddress shared = new DatabaseAddress(postgres.getUrl(), "standby");
+    postgres.queryRows("CREATE SCHEMA standby");
+    try (Database first = new Database(shared, _ -> {});
+        Database second = new Database(shared, _ -> {})) {
+      Schema writer = new Schema(first);
+      assertThat(writer.hasOtherWriter()).isFalse();
+      assertThat(writer.lockState()).isNull();
+      writer.createOwnTables(mapping);
+      Schema standby = new Schema(second);
+      assertThat(standby.hasOtherWriter()).isFalse();
+      FutureTask<Schema.State> state = new FutureTask<>(standby::lockState);
+      Thread.startVirtualThread(state);
+      while (postgres.queryRows("SELECT 1 FROM pg_locks WHERE NOT granted").isEmpty()) {
+        Thread.sleep(20);
+      }
+
+      Schema.State copied = new Schema.State(mapping.getDocument(), "1", "1", "1", "1");
+      writer.commitState(copied, null);
+
+      assertThat(state.get()).isEqualTo(copied);
+    }
+  }
+
   private static void beginQuery(Connection connection) throws SQLException {
     connection.setAutoCommit(false);
     try (Statement statement = connection.createStatement()) {

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * The tables of a mirror, and its one row of state, which changes in the transaction of the rows.
  */
 record Schema(Database database) {
+  private static final String STATE_TABLE = Database.OWN_TABLE_PREFIX + "mirror";
   private static final int SAMPLE_NODE_COUNT = 5;
 
   /** A following mirror renews its state every 15 s. */
@@ -104,8 +105,11 @@ record Schema(Database database) {
         Objects.requireNonNull(cells[4]));
   }
 
+  /** After the wait for an advisory lock, to_regclass can answer from an outdated cache. */
   private boolean hasStateTable() throws SQLException {
-    return database.evaluateCondition("to_regclass('%s') IS NOT NULL".formatted(getStateTable()));
+    return database.evaluateCondition(
+        "EXISTS (SELECT FROM pg_tables WHERE schemaname = '%s' AND tablename = '%s')"
+            .formatted(database.getSchema(), STATE_TABLE));
   }
 
   /**
@@ -212,6 +216,6 @@ record Schema(Database database) {
   }
 
   private String getStateTable() {
-    return database.qualifyName(Database.OWN_TABLE_PREFIX + "mirror");
+    return database.qualifyName(STATE_TABLE);
   }
 }
