@@ -5,5 +5,5 @@
 - **Cause:** the home shard judged these uploads by their base and by the progress at their arrival. Neither shows what the office had read.
 - **Fix:** [rule 5](../erasure.md#six-rules), in `UploadFilter`. The server enters no value, so its retry is late unless a stored attempt has a new one. A retry that is redirected to a member is late. A revert names the count of the erasures that it has seen, and fails if the shard has more. The sweep lists the copies of reverts up to `through`.
 - **Wrong guess:** that a revert can set an erased field of a live node again. The removal is a later write, which the revert spares. Only the copy of a deleted node is at risk.
-- **Cost:** a new value that a device enters for the target of its own redirect is dropped too.
+- **Cost:** a new value that a device enters for the target of its own redirect [was dropped too](redirected-retry-drops-new-value.md).
 - **Test:** `ErasureRaceScriptTest`.

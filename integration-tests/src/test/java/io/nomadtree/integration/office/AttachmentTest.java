@@ -305,6 +305,28 @@ class AttachmentTest extends OfficeTestBase {
   }
 
   @Test
+  void erasureRemovesContentThatWasUploadedForARedirectedRetry() throws Exception {
+    admin.commit("{'op':'insert','parent':'~/west','name':'former'}");
+    String former = admin.getId("~/west/former");
+    Device rep = openDevice(west);
+    Saved saved = attach(rep, "~/west/former", PHOTO);
+    admin.commit("{'op':'delete','node':'~/west/former'}");
+    rep.sync(SYNC_TIMEOUT);
+    JsonNode reply =
+        admin.post(
+            "/v1/inbox/retry",
+            "{'transaction':'%s','redirects':{'%s':'~/west/acme'}}",
+            saved.transaction,
+            former);
+    Saved retried = new Saved(reply.at("/verdicts/0/transaction").asText(), saved.attachment);
+    assertThat(post(admin, retried, 0, PHOTO).body()).contains("stored");
+
+    erase("'node':'~/west/acme'");
+
+    assertThat(hasStoredObjects(saved.attachment)).isFalse();
+  }
+
+  @Test
   void erasureRemovesDismissedWorkBelowTheNodeAndSparesRetriedWork(@TempDir Path directory)
       throws Exception {
     Device rep = openDevice(west);

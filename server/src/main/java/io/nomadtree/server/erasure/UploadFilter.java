@@ -76,10 +76,8 @@ record UploadFilter(ErasureRegistry registry, ShardState state, ShardRouter rout
       Transaction result = original;
       for (StoredErasure erasure : erasures) {
         Redaction redaction = registry.loadRedaction(erasure);
-        if (isLateWork(request, original, redaction)) {
-          result =
-              new TransactionRedactor(redaction, result, Verdict.getDefaultInstance())
-                  .redact(/* isResolved= */ false);
+        if (createOrigins().findOriginBase(original).orElse(0) < erasure.getTimestamp()) {
+          result = redactEarlierWork(request, result, redaction);
         }
       }
       // An order cannot wait for the end of an upgrade.
@@ -92,6 +90,25 @@ record UploadFilter(ErasureRegistry registry, ShardState state, ShardRouter rout
     }
   }
 
+  private Transaction redactEarlierWork(
+      UploadRequest request, Transaction transaction, Redaction redaction) {
+    boolean isLate = isLateWork(request, transaction, redaction);
+    if (!isLate && !isRedirectedInto(transaction, redaction)) {
+      return transaction;
+    }
+    Transaction redacted =
+        new TransactionRedactor(redaction, transaction, Verdict.getDefaultInstance())
+            .redact(/* isResolved= */ false);
+    if (isLate || redacted.equals(transaction)) {
+      return redacted;
+    }
+    Transaction.Builder result = redacted.toBuilder();
+    createOrigins()
+        .listNewWrites(transaction)
+        .forEach(index -> result.setOperations(index, transaction.getOperations(index)));
+    return result.build();
+  }
+
   /**
    * A retry is as old as its first attempt, unless its author had a redacted copy of that. Then any
    * value for an erased field is new.
@@ -99,12 +116,7 @@ record UploadFilter(ErasureRegistry registry, ShardState state, ShardRouter rout
   private boolean isLateWork(UploadRequest request, Transaction transaction, Redaction redaction) {
     StoredErasure erasure = redaction.getErasure();
     WorkOrigins origins = createOrigins();
-    if (origins.findOriginBase(transaction).orElse(0) >= erasure.getTimestamp()) {
-      return false;
-    }
-    if (transaction.getBase() < erasure.getTimestamp()
-        || erasure.getRevision() == 0
-        || isRedirectedInto(transaction, redaction)) {
+    if (transaction.getBase() < erasure.getTimestamp() || erasure.getRevision() == 0) {
       return true;
     }
     DeviceRecord device =

@@ -1,12 +1,16 @@
 package io.nomadtree.server.erasure;
 
+import com.google.protobuf.ByteString;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Resolutions;
+import io.nomadtree.core.Values;
+import io.nomadtree.protocol.Operation;
 import io.nomadtree.protocol.OutboxRecord;
 import io.nomadtree.protocol.Redirect;
 import io.nomadtree.protocol.Resolution;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.TransactionId;
+import io.nomadtree.protocol.Value;
 import io.nomadtree.protocol.Verdict;
 import io.nomadtree.server.commit.TransactionFinder;
 import io.nomadtree.server.proto.StoredTransaction;
@@ -25,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -156,6 +161,48 @@ record WorkOrigins(KeyValueStore store, TransactionStore transactions) {
         && !new TransactionRedactor(redaction, retry, Verdict.getDefaultInstance())
             .redact(/* isResolved= */ false)
             .equals(retry);
+  }
+
+  /**
+   * Returns the indexes of the writes whose operands no earlier attempt can have had. A consent
+   * clears {@code is_replayed} too, so only the intact first attempt can show that.
+   */
+  List<Integer> listNewWrites(Transaction retry) {
+    TransactionId work = retry.getFirstAttempt();
+    StoredTransaction stored = transactions.loadTransaction(work);
+    Transaction first = stored == null ? null : TransactionStore.parseTransaction(stored);
+    if (first == null || first.getMetadata().getIsRedacted() || findLatestRetry(work) != null) {
+      return List.of();
+    }
+    Set<ByteString> formerOperands = new HashSet<>();
+    first.getOperationsList().forEach(operation -> formerOperands.add(encodeOperand(operation)));
+    return IntStream.range(0, retry.getOperationsCount())
+        .filter(
+            index -> {
+              Operation operation = retry.getOperations(index);
+              ByteString operand = encodeOperand(operation);
+              return !operation.getIsReplayed()
+                  && !operand.isEmpty()
+                  && !formerOperands.contains(operand);
+            })
+        .boxed()
+        .toList();
+  }
+
+  /** The result is empty unless {@code operation} writes a plain value, and has no fallback. */
+  private static ByteString encodeOperand(Operation operation) {
+    Value value =
+        switch (operation.getKindCase()) {
+          case SET -> operation.getSet().getValue();
+          case MAX -> operation.getMax().getValue();
+          case MIN -> operation.getMin().getValue();
+          case ADD ->
+              operation.getAdd().getOtherwiseCount() > 0
+                  ? Values.ABSENT
+                  : Value.newBuilder().setDecimal(operation.getAdd().getDelta()).build();
+          default -> Values.ABSENT;
+        };
+    return value.hasReference() ? ByteString.EMPTY : value.toByteString();
   }
 
   private String loadAuthor(TransactionId id) {

@@ -135,7 +135,10 @@ final class AttachmentUploads {
   private UploadAttachmentResponse.Builder storeContent(
       Upload upload, int offset, ByteString content) {
     int size = upload.attachment.size();
-    if (offset == 0 && !content.isEmpty() && !upload.work.first().getIsCommitted()) {
+    // An erasure cannot find these by the node in the value.
+    boolean needsMarker =
+        !upload.work.first().getIsCommitted() || !upload.work.listRedirectTargets().isEmpty();
+    if (offset == 0 && !content.isEmpty() && needsMarker) {
       store.markFailed(upload.name, upload.attachment, upload.transaction);
     }
     if (content.size() == size && size <= AttachmentStore.MAX_PART_BYTES) {

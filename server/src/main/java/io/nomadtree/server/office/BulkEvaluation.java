@@ -1,6 +1,7 @@
 package io.nomadtree.server.office;
 
 import io.nomadtree.core.Claims;
+import io.nomadtree.core.ErasedOperations;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.core.Resolutions;
@@ -99,6 +100,7 @@ final class BulkEvaluation {
       return new Draft(entry, cluster, queue.draftDismissal(original), List.of());
     }
     ClusterAccess uploader = selectUploader(entry);
+    checkErasedOperations(original);
     attempt.getVerdictBuilder().clearFoundValue();
     Amendments amendments = new Amendments(original);
     skippedIndexes.forEach(index -> amendments.replaceOperation(index, _ -> {}));
@@ -113,6 +115,16 @@ final class BulkEvaluation {
         throw e;
       }
       throw new IneligibleEntryException(String.valueOf(e.getMessage()));
+    }
+  }
+
+  /** The replay leaves them out, so the evaluator cannot notice them. */
+  private static void checkErasedOperations(Transaction attempt) throws IneligibleEntryException {
+    for (int index = 0; index < attempt.getOperationsCount(); index++) {
+      if (ErasedOperations.isErased(attempt, attempt.getOperations(index))) {
+        throw new IneligibleEntryException(
+            "operation " + index + ": " + GuardFailure.VALUE_ERASED + REMEDY);
+      }
     }
   }
 

@@ -2,6 +2,7 @@ package io.nomadtree.simulator.deterministic;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.nomadtree.client.Bounds;
 import io.nomadtree.client.Retry;
 import io.nomadtree.client.TransactionBuilder;
@@ -177,6 +178,53 @@ class ErasureRetryScriptTest extends ErasureTestBase {
 
     assertThat(verdict.getError().getCode()).isEqualTo(ErrorCode.GUARD_FALSE_AT_BASE);
     assertThat(verdict.hasConflict()).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"retry", "skip"})
+  void bulkActionLeavesAnOrderWhoseAmountIsErased(String action) {
+    queue(
+        tx -> {
+          tx.setMetadata("order", "4711");
+          tx.add(customer, "balance", 70);
+          tx.insert(bolt, "order", Map.of());
+        });
+    NodeId[] namesake = new NodeId[1];
+    commit(office, tx -> namesake[0] = tx.insert(bolt, "order", Map.of()));
+    sync(rep);
+    commit(office, tx -> tx.delete(namesake[0]));
+    operator.awaitRewrite(operator.erase(customer, "balance"));
+
+    JsonNode result =
+        callOffice("POST /v1/inbox/bulk", "{'action':'%s','businessKey':'4711'}".formatted(action))
+            .at("/results/0");
+
+    assertThat(result.get("outcome").asText()).isEqualTo("unresolved");
+    assertThat(result.get("message").asText()).contains("operation 0", "VALUE_ERASED");
+  }
+
+  @Test
+  void redirectedRetryKeepsOnlyTheValueThatTheDeviceHasEntered() {
+    TransactionId edit =
+        queue(
+            tx -> {
+              tx.set(bolt, "phone", "former-phone");
+              tx.set(bolt, "tier", "former-tier");
+            });
+    commit(office, tx -> tx.delete(bolt));
+    sync(rep);
+    complete(operator.erase(customer, "phone", "tier"));
+    Retry retry =
+        createRetry(edit)
+            .redirect(bolt, customer)
+            .replaceOperation(1, tx -> tx.set(customer, "tier", "new-tier"));
+    rep.getDevice().previewRetry(retry).forEach(retry::consent);
+
+    TransactionId id = rep.getDevice().retry(retry).getFirst().id();
+
+    assertThat(getVerdict(rep, id).getStatus()).isEqualTo(VerdictStatus.COMMITTED);
+    assertThat(getFields(rep, customer)).containsOnlyKeys("balance", "tier");
+    assertThat(getFields(rep, customer).get("tier").getText()).isEqualTo("new-tier");
   }
 
   private TransactionId queue(Consumer<TransactionBuilder> body) {
