@@ -106,7 +106,8 @@ The checker takes an erasure's members from the server, so it cannot notice a mi
 - After the revert of a merge, late work can reach either account. Their markers must be gone only once both are erased, and a comparison of the live tree protects the other one meanwhile.
 - It found [one bug](bugs/second-erasure-denies-field.md). The other links had been fixed before it ran.
 - It also found a copy that stays, in 1 of 500 seeds. A rep edits a field twice, both edits are refused, and only the first is redirected to an account that is then erased. The second still has the first value as what it observed.
-  It is an edit of another account, and nothing links the two. The manual lists it, and the scenario does not redirect such work.
+  The scenario first avoided such work. [The queue links the two](bugs/erasure-misses-observed-value.md), so it no longer does.
+- It accepts that a revert gets `UNAVAILABLE` while a last check has begun another rewrite. A model's review kept that: the manual says so, and the revert commits nothing.
 - Without the link of a dismissal, 3 of 12 seeds failed. Without that of a redirect, none did, so half of the erasures now choose an account that has received work. Then 4 of 24 failed.
 - A seed takes about 1.3 s of CPU.
 

@@ -156,6 +156,7 @@ final class ChunkRedactor {
     List<TransactionId> links = WorkOrigins.listLinks(head, stored.getVerdict());
     return stored.getVerdict().getRedirectsCount() > 0
         || reachesErasedPartition(stored, record)
+        || observesErasedPartition(stored)
         || (!links.isEmpty()
             && candidaciesByLinks.computeIfAbsent(
                 links,
@@ -163,6 +164,13 @@ final class ChunkRedactor {
                     origins.listRelatedFailures(record).stream()
                         .anyMatch(
                             each -> reachesErasedPartition(each, WorkOrigins.createRecord(each)))));
+  }
+
+  private boolean observesErasedPartition(StoredTransaction stored) {
+    return TransactionRedactor.isFailure(stored.getVerdict())
+        && new ObservedWrites(origins)
+            .mapRetryTargets(WorkOrigins.createRecord(stored)).values().stream()
+                .anyMatch(node -> placementKeys.contains(node.placementKey()));
   }
 
   /** {@code record} has at least the head of {@code stored}. */

@@ -23,7 +23,10 @@ final class DecidedRedactor {
       TransactionRedactor redactor,
       boolean isResolved) {
     Verdict verdict = record.getVerdict();
-    Transaction transaction = redactor.redact(isResolved);
+    Transaction transaction =
+        new ObservedWrites(origins)
+            .removeErasedValues(
+                redaction, record.toBuilder().setTransaction(redactor.redact(isResolved)).build());
     OutboxRecord.Builder result = record.toBuilder().setTransaction(transaction);
     // A later verdict was computed from the redacted transaction and tree.
     boolean canQuoteValue =

@@ -23,24 +23,45 @@ import org.jspecify.annotations.Nullable;
 final class ErasureChecks {
   private ErasureChecks() {}
 
-  /** Returns each of {@code fields}, and the names that a rule has renamed to it, by that field. */
+  /**
+   * Returns each of {@code fields}, and the names that any rule has renamed to it, by that field.
+   */
   static Map<String, List<String>> listFormerNames(
       ClusterAccess cluster, NodeId node, List<String> fields) {
-    CompiledRules rules = RuleRequests.loadOwnRules(cluster, node.placementKey());
-    RuleChecker checker =
-        createChecker(cluster, rules, List.of(node), cluster.getLatestTimestamp());
     Map<String, List<String>> namesByField = new TreeMap<>();
     fields.forEach(field -> namesByField.put(field, new ArrayList<>(List.of(field))));
-    for (Rule rule : rules.getSource().getRulesList()) {
+    for (Rule rule :
+        RuleRequests.loadOwnRules(cluster, node.placementKey()).getSource().getRulesList()) {
       for (FieldRule former : rule.getFieldsList()) {
         List<String> names = namesByField.get(former.getRenamedTo());
-        if (names != null
-            && checker.getCurrentFieldName(node, former.getName()).equals(former.getRenamedTo())) {
+        if (names != null) {
           names.add(former.getName());
         }
       }
     }
     return namesByField;
+  }
+
+  /**
+   * Removes the former names that do not concern the {@code members}. A rule for another path
+   * counts if they have had the name and the target no longer has it, as when they have left that
+   * path.
+   */
+  static void removeUnrelatedNames(
+      ClusterAccess cluster, Members members, Map<String, List<String>> namesByField) {
+    StoredErasure erasure = members.document().getErasure();
+    NodeId node = NodeId.of(erasure.getNode());
+    CompiledRules rules = RuleRequests.loadOwnRules(cluster, node.placementKey());
+    RuleChecker checker = createChecker(cluster, rules, List.of(node), erasure.getTimestamp());
+    List<String> currentNames = ErasureRequests.listFieldsWithValues(cluster, erasure);
+    namesByField.forEach(
+        (field, names) ->
+            names.removeIf(
+                name ->
+                    !name.equals(field)
+                        && !checker.getCurrentFieldName(node, name).equals(field)
+                        && (members.unknownFields().contains(name)
+                            || currentNames.contains(name))));
   }
 
   /**

@@ -10,6 +10,7 @@ import io.nomadtree.protocol.Operation;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.protocol.VerdictStatus;
+import io.nomadtree.server.erasure.Members;
 import io.nomadtree.server.erasure.Remover;
 import io.nomadtree.server.inspection.NodePath;
 import io.nomadtree.server.json.Arguments;
@@ -63,21 +64,20 @@ record ErasureRemoval(
     NodeId node = resolveTarget();
     Map<String, List<String>> namesByField =
         ErasureChecks.listFormerNames(cluster, node, requested.getFieldsList());
-    StoredErasure erasure =
-        requested.toBuilder()
-            .setNode(node.toBytes())
-            .clearFields()
-            .addAllFields(listNames(namesByField))
-            .build();
+    StoredErasure.Builder erasure = requested.toBuilder().setNode(node.toBytes());
+    erasure.clearFields().addAllFields(listNames(namesByField));
     RevertIds reverts = new RevertIds(cluster, keys);
-    ErasureChecks.checkMembers(
-        cluster,
-        ClusterAccess.await(createRemover().collectMembers(erasure, reverts)),
-        namesByField);
+    Members members = ClusterAccess.await(createRemover().collectMembers(erasure.build(), reverts));
+    if (erasure.getFieldsCount() > requested.getFieldsCount()) {
+      ErasureChecks.removeUnrelatedNames(cluster, members, namesByField);
+      erasure.clearFields().addAllFields(listNames(namesByField));
+    }
+    ErasureChecks.checkMembers(cluster, members, namesByField);
     if (!isDryRun) {
       cluster.cancellation().beginWrite();
     }
-    return ClusterAccess.await(createRemover().removeValues(erasure, id, reverts, isDryRun));
+    return ClusterAccess.await(
+        createRemover().removeValues(erasure.build(), id, reverts, isDryRun));
   }
 
   private ErasureDocument continueAfter(StoredTransaction removal) {
@@ -119,13 +119,10 @@ record ErasureRemoval(
   void checkRepetition(StoredErasure stored) {
     List<String> fields = requested.getFieldsList();
     boolean hasSameFields =
-        stored.getFieldsList().equals(fields)
-            || stored
-                .getFieldsList()
-                .equals(
-                    listNames(
-                        ErasureChecks.listFormerNames(
-                            cluster, NodeId.of(stored.getNode()), fields)));
+        stored.getFieldsList().containsAll(fields)
+            && listNames(
+                    ErasureChecks.listFormerNames(cluster, NodeId.of(stored.getNode()), fields))
+                .containsAll(stored.getFieldsList());
     if (!hasSameFields
         || !stored.getReason().equals(requested.getReason())
         || !selectsTarget(stored)) {

@@ -250,6 +250,46 @@ class ErasureLinkScriptTest extends ErasureTestBase {
     assertThat(report.get("fields")).hasSize(2);
   }
 
+  @Test
+  void erasesTheRedirectedValueThatALaterEditHasObserved() {
+    TransactionId first = queue(tx -> tx.set(bolt, "note", NOTE));
+    queue(tx -> tx.add(west, "visitCount", 1));
+    queue(tx -> tx.set(bolt, "note", "public-note"));
+    commit(office, tx -> tx.delete(bolt));
+    sync(rep);
+    retry(first, bolt, customer);
+    sync(rep);
+
+    complete(operator.erase(customer, "note"));
+
+    assertThat(listCopies(store, NOTE)).isEmpty();
+    assertThat(rep.getDevice().getRefusals().toString()).contains("public-note");
+  }
+
+  @Test
+  void erasesAFormerNameOfAFieldOutsideThePathOfItsRule() {
+    commit(office, tx -> tx.set(customer, "tel", NOTE));
+    TransactionId migration = commit(office, tx -> tx.set(customer, "tel", null));
+    RuleOperator.installRules(
+        simulation,
+        cluster,
+        1,
+        office.getDevice().findVerdict(migration),
+        "{'path':'/west/*','fields':{'tel':{'renamedTo':'phone'}}},"
+            + "{'path':'/east/*','fields':{'tier':{'renamedTo':'phone'},'fax':{'renamedTo':'phone'}}}");
+    commit(office, tx -> tx.move(customer, NodeId.ROOT));
+    String request =
+        "{'node':'%s','fields':['phone'],'reason':'T-1','idempotencyKey':'1'}".formatted(customer);
+
+    JsonNode report = callOffice("POST /v1/erasures/create", request);
+
+    assertThat(report.get("fields")).hasToString("[\"phone\",\"tel\"]");
+    assertThat(callOffice("POST /v1/erasures/create", request).get("id"))
+        .isEqualTo(report.get("id"));
+    complete(operator.listErasures().getFirst());
+    assertThat(listCopies(store, NOTE)).isEmpty();
+  }
+
   private void pruneHistory() {
     cluster.setRetention(new RetentionPolicy(Duration.ofSeconds(1), Duration.ofMinutes(1)));
     restartNodes();

@@ -35,7 +35,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
@@ -72,12 +71,8 @@ final class ErasureScenario {
   private final List<NodeId> accountNodes = new ArrayList<>();
   private final Map<NodeId, Integer> accountsByNode = new HashMap<>();
   private final Map<String, Ownership> ordersByName = new HashMap<>();
-  private final SequencedMap<TransactionId, Work> workById = new LinkedHashMap<>();
-  private final Map<String, TransactionId> phoneEditsByText = new HashMap<>();
-
-  /** The work that is not redirected any more. */
-  private final Set<TransactionId> fixedIds = new HashSet<>();
-
+  private final Map<TransactionId, Work> workById = new LinkedHashMap<>();
+  private final Set<TransactionId> retriedIds = new HashSet<>();
   private final List<Ending> endings = new ArrayList<>();
 
   /** The accounts that are deleted or merged, and those that have ever been. */
@@ -209,9 +204,6 @@ final class ErasureScenario {
   private void queuePhone(SimulatedDevice rep, NodeId node) {
     int account = accountsByNode.get(node);
     Ownership ownership = ledger.createOwnership(account);
-    // The edit keeps the value that it has observed, wherever a retry puts that value.
-    String observed = rep.getDevice().read(view -> view.getNode(node).getText("phone"));
-    fixedIds.add(phoneEditsByText.get(observed));
     String phone = ledger.createText();
     long base =
         queue(
@@ -219,7 +211,6 @@ final class ErasureScenario {
             phone,
             tx -> tx.set(node, "phone", phone));
     ledger.addMarker(phone, ownership, /* isAccountField= */ true, base);
-    phoneEditsByText.put(phone, workById.sequencedKeySet().getLast());
   }
 
   private void queueOrder(SimulatedDevice rep, NodeId node) {
@@ -397,7 +388,7 @@ final class ErasureScenario {
                 // Work that waits after a restore takes no redirect.
                 .filter(each -> !Claims.isWaiting(each.getVerdict()))
                 .map(each -> each.getTransaction().getId())
-                .filter(each -> workById.containsKey(each) && !fixedIds.contains(each))
+                .filter(each -> workById.containsKey(each) && !retriedIds.contains(each))
                 .filter(each -> !workById.get(each).ownerships.isEmpty())
                 .toList());
     Integer target = drawAccount(each -> isLive(each) && !ledger.hasErasure(each));
@@ -406,7 +397,7 @@ final class ErasureScenario {
     }
     Work work = workById.get(id);
     boolean isByAuthor = random.nextBoolean();
-    fixedIds.add(id);
+    retriedIds.add(id);
     if (isByAuthor) {
       retryOnDevice(id, accountNodes.get(target));
     }
