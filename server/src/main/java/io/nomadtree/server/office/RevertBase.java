@@ -70,8 +70,9 @@ final class RevertBase {
     return tree;
   }
 
-  boolean hasRevert() {
-    return !reverts.isEmpty();
+  /** Returns the added reverts, oldest first. */
+  List<Transaction> getReverts() {
+    return reverts;
   }
 
   void addRevert(Transaction revert) {

@@ -239,8 +239,10 @@ final class Reverts {
               .setNodeCopies(RevertIds.encodeCopies(plan.getCopiesByNode()))
               .setBusinessKey(result.get("transaction").textValue());
       Transaction revert = draft.getTransaction().setMetadata(metadata).build();
-      // The server has not seen the earlier reverts of a dry run, so it cannot judge this one.
-      Verdict verdict = base.hasRevert() ? null : uploadRevert(revert, plan, erasures.size());
+      Verdict verdict =
+          base.getReverts().isEmpty()
+              ? uploadRevert(revert, plan, erasures.size())
+              : new RevertPreview(cluster, base).findViolation(revert);
       if (verdict == null || isCommitted(verdict)) {
         if (isDryRun) {
           base.addRevert(revert);
@@ -250,6 +252,7 @@ final class Reverts {
             .put("outcome", "reverted")
             .put("revert", isDryRun ? null : TransactionIds.format(id));
       }
+      base.discardDraft();
       boolean isOutdated = verdict.getGuardFailure() != GuardFailure.GUARD_FAILURE_UNSPECIFIED;
       // If another request has come first, the next attempt reports its revert.
       if ((!isOutdated || attemptCount >= MAX_ATTEMPT_COUNT)

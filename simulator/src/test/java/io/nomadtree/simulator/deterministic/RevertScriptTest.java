@@ -229,6 +229,42 @@ final class RevertScriptTest {
     assertThat(revert(id).get("outcome").textValue()).isEqualTo(expectedOutcome);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 100})
+  void dryRunChecksTheRulesOfEachRevertOnTopOfTheEarlierOnes(int pageSize) {
+    createAccounts();
+    commit(formatAdd("/ledger/a", 10), formatAdd("/ledger/b", 10));
+    commit(formatAdd("/ledger/a", 10));
+    commit(formatAdd("/ledger/b", -10));
+    commit(formatAdd("/west/a", 1));
+    String rules =
+        "{'idempotencyKey':'r','rules':[{'path':'/ledger/a','fields':{'balance':{'min':5}}},{'path':'/ledger/b','fields':{'balance':{'min':0}}}]}";
+    simulation.await(send("POST /v1/rules/set", rules), TIMEOUT_MILLIS);
+
+    for (boolean isDryRun : List.of(true, false)) {
+      List<String> outcomes = new ArrayList<>();
+      for (JsonNode page = Json.createObject(); outcomes.size() < 5; ) {
+        page = revertPage(page, pageSize, isDryRun);
+        page.get("results").forEach(result -> outcomes.add(result.get("outcome").textValue()));
+      }
+      // The newest commit is that of the rules.
+      assertThat(outcomes.subList(1, 5))
+          .containsExactly("reverted", "reverted", "reverted", "failed");
+    }
+  }
+
+  private JsonNode revertPage(JsonNode previous, int pageSize, boolean isDryRun) {
+    String body =
+        "{'author':'operator','from':'%s','limit':%d,'dryRun':%b,'to':%s,'dryRunState':%s}"
+            .formatted(
+                "0".repeat(15) + "1",
+                pageSize,
+                isDryRun,
+                previous.get("nextTo"),
+                previous.get("dryRunState"));
+    return simulation.await(send("POST /v1/revert", body), TIMEOUT_MILLIS);
+  }
+
   /** An empty {@code field} stands for the subtree. */
   private void erase(NodeId node, String field) {
     ErasureOperator operator = new ErasureOperator(simulation, cluster);
@@ -247,11 +283,7 @@ final class RevertScriptTest {
     for (boolean isDryRun : List.of(true, false)) {
       JsonNode page = Json.createObject();
       for (int count = 0; count < pageCount; count++) {
-        String body =
-            "{'author':'operator','from':'%s','limit':1,'dryRun':%b,'to':%s,'dryRunState':%s}"
-                .formatted(
-                    "0".repeat(15) + "1", isDryRun, page.get("nextTo"), page.get("dryRunState"));
-        page = simulation.await(send("POST /v1/revert", body), TIMEOUT_MILLIS);
+        page = revertPage(page, 1, isDryRun);
         assertThat(page.at("/results/0/outcome").textValue()).isEqualTo("reverted");
         assertThat(page.at("/results/0/sparedCount").intValue()).isZero();
         plans.get(isDryRun ? 0 : 1).add(page.at("/results/0/plan"));
