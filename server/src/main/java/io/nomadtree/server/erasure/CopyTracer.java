@@ -2,6 +2,7 @@ package io.nomadtree.server.erasure;
 
 import io.nomadtree.core.NodeId;
 import io.nomadtree.protocol.TransactionId;
+import io.nomadtree.server.proto.CopiedNode;
 import io.nomadtree.server.proto.InspectedNode;
 import io.nomadtree.server.proto.NodeInspection;
 import io.nomadtree.server.rpc.Futures;
@@ -12,6 +13,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -101,6 +103,39 @@ public record CopyTracer(ErasureCalls calls, CopyFinder reverts, long timestamp)
                                     .getCreatorsList()))
                     .map(CopyTracer::getSurvivor)
                     .toList());
+  }
+
+  /** Yields those of the merged {@code originals} whose fields their merge has copied. */
+  CompletableFuture<List<CopiedNode>> listCopiedNodes(Map<NodeId, InspectedNode> originals) {
+    return calls
+        .inspectNodes(
+            originals.values().stream().map(CopyTracer::getSurvivor).distinct().toList(),
+            NodeInspection.newBuilder().setTimestamp(timestamp).setListsFields(true).build())
+        .thenApply(
+            survivors -> {
+              List<CopiedNode> copied = new ArrayList<>();
+              originals.forEach(
+                  (node, original) -> {
+                    InspectedNode copy =
+                        Objects.requireNonNull(survivors.get(getSurvivor(original)));
+                    // The fields of a copy that has ended can be in a further one.
+                    if (copy.getFieldsCount() > 0 || !copy.getIsLive()) {
+                      copy.getMergesList().stream()
+                          .filter(merge -> copy.getCreatorsList().contains(merge.getTransaction()))
+                          .filter(
+                              merge -> original.getEndingsList().contains(merge.getTransaction()))
+                          .limit(1)
+                          .forEach(
+                              merge ->
+                                  copied.add(
+                                      CopiedNode.newBuilder()
+                                          .setNode(node.toBytes())
+                                          .setMergeTimestamp(merge.getCommitTimestamp())
+                                          .build()));
+                    }
+                  });
+              return copied;
+            });
   }
 
   private CompletableFuture<Map<NodeId, InspectedNode>> inspectNodes(Collection<NodeId> nodes) {

@@ -238,7 +238,10 @@ final class Eraser {
               .setEpoch(epochs.getCurrent())
               .clearIsInstalled()
               .clearArchivedVersion();
-          return registry.saveErasure(restored.build());
+          return registry.saveDocument(
+              LostMerges.excludeOriginals(
+                  registry.loadDocument(erasure).toBuilder().setErasure(restored).build(),
+                  epochs.getRestoredTimestamp()));
         });
   }
 

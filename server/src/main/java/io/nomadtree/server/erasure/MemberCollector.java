@@ -279,10 +279,22 @@ final class MemberCollector {
           Optional.ofNullable(copiesByOriginal.get(node)).ifPresent(successors::add);
         });
     successors.removeAll(members.keySet());
-    return new CopyTracer(calls, copyFinder, query.getTimestamp())
+    CopyTracer tracer = new CopyTracer(calls, copyFinder, query.getTimestamp());
+    Map<NodeId, InspectedNode> originals = new TreeMap<>(members);
+    originals
+        .entrySet()
+        .removeIf(
+            each ->
+                each.getKey().equals(named)
+                    || !each.getKey().isEnsured()
+                    || each.getValue().getMergedInto().isEmpty()
+                    || !successors.contains(NodeId.of(each.getValue().getMergedInto())));
+    return tracer
         .listAttachments(successors)
-        .thenApply(
-            attachments -> {
+        .thenCombine(
+            tracer.listCopiedNodes(originals),
+            (attachments, copiedNodes) -> {
+              erasure.getExclusionsBuilder().addAllCopiedNodes(copiedNodes);
               attachments.stream()
                   // After a redirect, the value names the node of the first attempt.
                   .filter(text -> !successors.contains(Attachment.parse(text).node()))

@@ -167,6 +167,32 @@ class ErasureRestoreScriptTest extends ErasureTestBase {
         .containsExactly("confirmed", "hold");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsTheOriginalOfASurvivorsCopyOnlyIfItsMergeIsLost(boolean isMergeLost) {
+    NodeId terms = NodeId.ofEnsured(customer, "terms");
+    commit(office, tx -> tx.set(tx.ensure(customer, "terms"), "discount", "twelve"));
+    awaitBaseThrough(1);
+    long beforeMerge = commitAndArchive(office).getTimestamp();
+    callOffice(
+        "POST /v1/transact",
+        "{'idempotencyKey':'1','operations':[{'op':'merge','node':'%s','into':'%s','withChildren':true}]}"
+            .formatted(customer, bolt));
+    long afterMerge = commitAndArchive(office).getTimestamp();
+    StoredErasure erasure = operator.awaitRewrite(operator.erase(customer));
+
+    Target target = restoreToCut(isMergeLost ? beforeMerge : afterMerge);
+    StoredErasure repeated = complete(erasure);
+
+    assertThat(repeated.getExclusions().getMovedNodesList().contains(terms.toBytes()))
+        .isEqualTo(isMergeLost);
+    assertThat(listCopies(target.store, PHONE)).isEmpty();
+    if (isMergeLost) {
+      commit(office, tx -> tx.mergeWithChildren(customer, bolt));
+    }
+    assertThat(getFields(office, NodeId.ofEnsured(bolt, "terms"))).containsKey("discount");
+  }
+
   @Test
   void listsAStoreWhoseRecordIsLostUntilItSyncs() {
     awaitBaseThrough(1);
