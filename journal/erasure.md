@@ -154,5 +154,5 @@ Not measured: a sync whose base is below an erasure, a device's rewrite, and a c
   [The records are now encrypted](browser-erasure.md) under a key that the purge replaces. Other browsers were not searched.
 - A standby cluster keeps the values until it is promoted or replaced. The report only says so.
 - `diff` shows no mark for an erased value.
-- Rule 6 lists a duplicate from before 0.3.0, a bucket's versions and the stores that a restore has lost, and removes none of them. It does not follow a redirect to the failed attempts of another store.
+- Rule 6 lists a duplicate from before 0.3.0, a bucket's versions and the stores that a restore has lost, and removes none of them.
 - `ErasureScenario` has no attachments, no pruning, no faults within a request, and restores that lose only the reps' work and erasures.

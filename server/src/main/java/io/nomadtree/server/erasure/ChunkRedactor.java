@@ -30,6 +30,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -57,7 +58,7 @@ final class ChunkRedactor {
   ChunkRedactor(KeyValueStore store, List<Redaction> redactions, SweepProgress progress) {
     this.store = store;
     afterTimestamp = progress.getJob().getAfter();
-    origins = new WorkOrigins(store);
+    origins = new WorkOrigins(store, redactions);
     resolvedWork = Set.copyOf(progress.getJob().getResolvedWorkList());
     for (Redaction redaction : redactions) {
       Set<Long> nonces =
@@ -77,7 +78,7 @@ final class ChunkRedactor {
 
   /** Drops what it has read of other transactions, so that its memory is that of one step. */
   void clearCaches() {
-    origins = new WorkOrigins(store);
+    origins = new WorkOrigins(store, origins.redactions());
     candidaciesByLinks.clear();
   }
 
@@ -193,6 +194,7 @@ final class ChunkRedactor {
       } else if (!stored.getContentHash().isEmpty()) {
         redacted = redactPruned(target, record);
       } else {
+        addRedirectedWork(target, record);
         redacted = redactRecord(target, record);
         if (!redacted.equals(record) && !namesPartition(stored, target.redaction)) {
           target.result.setHasLinkedTransactions(true);
@@ -215,6 +217,29 @@ final class ChunkRedactor {
         .setTransaction(record.getTransaction().toByteString())
         .setVerdict(record.getVerdict())
         .build();
+  }
+
+  /** The next job then begins there, and reaches the attempts of the work on other shards. */
+  private void addRedirectedWork(Target target, OutboxRecord record) {
+    TransactionId id = record.getTransaction().getId();
+    Map<NodeId, NodeId> redirects =
+        record.getTransaction().hasFirstAttempt() ? Map.of() : origins.mapRetryTargets(record);
+    new TreeMap<>(redirects)
+        .forEach(
+            (from, to) -> {
+              if (target.redaction.containsNode(to)
+                  && !target.redaction.containsNode(from)
+                  && !target.redaction.getRedirects(id).containsKey(from)) {
+                target
+                    .result
+                    .addRedirectedWorkBuilder()
+                    .setFirstAttempt(id)
+                    .setFrom(from.toBytes())
+                    .setTo(to.toBytes());
+                target.result.setFirstKept(
+                    getEarlier(target.result.getFirstKept(), record.getVerdict().getTimestamp()));
+              }
+            });
   }
 
   private static boolean namesPartition(StoredTransaction stored, Redaction redaction) {

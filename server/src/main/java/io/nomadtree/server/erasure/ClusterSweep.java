@@ -236,6 +236,11 @@ final class ClusterSweep {
         result.getLateCopiesList().stream()
             .filter(copy -> !exclusions.getMovedNodesList().contains(copy))
             .forEach(exclusions::addMovedNodes);
+        // The shards and the archive get them with the new revision.
+        if (!finished.getIsCheck() && result.getRedirectedWorkCount() > 0) {
+          updated.addAllRedirectedWork(result.getRedirectedWorkList());
+          updated.getProgressBuilder().clearArchivedVersion();
+        }
         if (result.getHasLinkedTransactions()) {
           updated.setHasLinkedTransactions(true);
         }

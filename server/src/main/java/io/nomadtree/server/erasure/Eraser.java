@@ -102,7 +102,8 @@ final class Eraser {
                     .clearGrants()
                     .clearPlacementKeys()
                     .clearParentKeys()
-                    .clearNewestStores());
+                    .clearNewestStores()
+                    .clearRedirectedWork());
     if (archive.findStore() != null) {
       report.setIsListedInArchive(
           progress.getCompletedAt() != 0 || (erasure.getThrough() != 0 && isArchived(erasure)));

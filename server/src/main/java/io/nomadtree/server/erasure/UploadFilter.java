@@ -139,7 +139,7 @@ record UploadFilter(ErasureRegistry registry, ShardState state, ShardRouter rout
   }
 
   private WorkOrigins createOrigins() {
-    return new WorkOrigins(state.getStore());
+    return new WorkOrigins(state.getStore(), List.of());
   }
 
   /** Reads up to the first operation, which follows the base in protobuf's usual order. */
@@ -244,7 +244,7 @@ record UploadFilter(ErasureRegistry registry, ShardState state, ShardRouter rout
 
   /** The store has made its retries from copies that lacked the erasure. */
   private OutboxRecord redactRecord(Redaction redaction, OutboxRecord record) {
-    WorkOrigins origins = createOrigins();
+    WorkOrigins origins = new WorkOrigins(state.getStore(), List.of(redaction));
     Transaction transaction = record.getTransaction();
     long base = origins.findOriginBase(transaction).orElse(transaction.getBase());
     return DecidedRedactor.isSubjectTo(redaction, record, base)

@@ -35,12 +35,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * Follows a transaction to the stored ones that it repeats or builds on. A store has all of them on
  * its home shard. For one thread at a time.
+ *
+ * @param redactions add the redirects of the retries that this shard lacks
  */
-record WorkOrigins(KeyValueStore store, TransactionStore transactions) {
+record WorkOrigins(KeyValueStore store, TransactionStore transactions, List<Redaction> redactions) {
   private static final int MAX_RELATED_COUNT = 1000;
 
-  WorkOrigins(KeyValueStore store) {
-    this(store, new TransactionStore(store));
+  WorkOrigins(KeyValueStore store, List<Redaction> redactions) {
+    this(store, new TransactionStore(store), redactions);
   }
 
   /**
@@ -113,6 +115,9 @@ record WorkOrigins(KeyValueStore store, TransactionStore transactions) {
     }
     Transaction attempt = record.getTransaction();
     Map<NodeId, NodeId> targets = mapRedirects(listLastRedirects(attempt));
+    for (Redaction redaction : redactions) {
+      redaction.getRedirects(Resolutions.getFirstAttempt(attempt)).forEach(targets::putIfAbsent);
+    }
     // The last retry can repeat the first attempt, and then lacks the targets of this one.
     mapRedirects(attempt.getRedirectsList())
         .forEach(

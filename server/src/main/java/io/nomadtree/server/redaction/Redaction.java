@@ -2,10 +2,14 @@ package io.nomadtree.server.redaction;
 
 import com.google.protobuf.ByteString;
 import io.nomadtree.core.NodeId;
+import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.server.proto.ErasureDocument;
+import io.nomadtree.server.proto.RedirectedWork;
 import io.nomadtree.server.proto.StoredErasure;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 
@@ -14,11 +18,17 @@ public final class Redaction {
   private final StoredErasure erasure;
   private final byte[] nodes;
   private final Set<String> fields;
+  private final Map<TransactionId, Map<NodeId, NodeId>> redirectsByWork = new HashMap<>();
 
   public Redaction(ErasureDocument document) {
     erasure = document.getErasure();
     nodes = document.getNodes().toByteArray();
     fields = Set.copyOf(erasure.getFieldsList());
+    for (RedirectedWork work : erasure.getRedirectedWorkList()) {
+      redirectsByWork
+          .computeIfAbsent(work.getFirstAttempt(), _ -> new HashMap<>())
+          .put(NodeId.of(work.getFrom()), NodeId.of(work.getTo()));
+    }
   }
 
   /** Returns the {@code nodes} of an {@link ErasureDocument}. */
@@ -47,6 +57,11 @@ public final class Redaction {
 
   public List<NodeId> listNodes() {
     return IntStream.range(0, getNodeCount()).mapToObj(this::getNode).toList();
+  }
+
+  /** Returns the known erased nodes that the last retry of the work uses in place of others. */
+  public Map<NodeId, NodeId> getRedirects(TransactionId firstAttempt) {
+    return redirectsByWork.getOrDefault(firstAttempt, Map.of());
   }
 
   public boolean isWhole() {

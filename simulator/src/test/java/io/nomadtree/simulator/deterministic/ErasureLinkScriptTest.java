@@ -290,6 +290,26 @@ class ErasureLinkScriptTest extends ErasureTestBase {
     assertThat(listCopies(store, NOTE)).isEmpty();
   }
 
+  @Test
+  void erasesAFailedAttemptThatAnotherStoreHasMadeOfRedirectedWork() {
+    NodeId[] wrong = new NodeId[1];
+    commit(office, tx -> wrong[0] = tx.insert(west, "wrong", Map.of(), Placement.SPREAD));
+    TransactionId edit = queue(tx -> tx.set(bolt, "note", NOTE));
+    commit(office, tx -> tx.delete(bolt));
+    sync(rep);
+    SimulatedDevice clerk = addSubscriber();
+    Retry attempt = Retry.of(edit, rep.getDevice().getRefusals()).redirect(bolt, wrong[0]);
+    TransactionId failed = clerk.getDevice().retry(attempt).getFirst().id();
+    commit(office, tx -> tx.delete(wrong[0]));
+    assertThat(getVerdict(clerk, failed).getStatus()).isEqualTo(VerdictStatus.REFUSED);
+    retry(edit, bolt, customer);
+    sync(rep);
+
+    complete(operator.erase(customer, "note"));
+
+    assertThat(listCopies(store, NOTE)).isEmpty();
+  }
+
   private void pruneHistory() {
     cluster.setRetention(new RetentionPolicy(Duration.ofSeconds(1), Duration.ofMinutes(1)));
     restartNodes();

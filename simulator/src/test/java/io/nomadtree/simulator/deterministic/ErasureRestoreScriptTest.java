@@ -9,6 +9,7 @@ import io.nomadtree.client.Fallback;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Placement;
 import io.nomadtree.core.Resolutions;
+import io.nomadtree.core.TransactionIds;
 import io.nomadtree.protocol.EpochOrigin;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.TransactionId;
@@ -191,6 +192,27 @@ class ErasureRestoreScriptTest extends ErasureTestBase {
       commit(office, tx -> tx.mergeWithChildren(customer, bolt));
     }
     assertThat(getFields(office, NodeId.ofEnsured(bolt, "terms"))).containsKey("discount");
+  }
+
+  @Test
+  void erasesAFailedAttemptWhoseRedirectedRetryIsLost() {
+    awaitBaseThrough(1);
+    TransactionId edit =
+        rep.getDevice().transact(tx -> tx.set(bolt, "note", SECRET + "-note")).id();
+    commit(office, tx -> tx.delete(bolt));
+    sync(rep);
+    long cut = commitAndArchive(office).getTimestamp();
+    callOffice(
+        "POST /v1/inbox/retry",
+        "{'transaction':'%s','redirects':{'%s':'%s'}}"
+            .formatted(TransactionIds.format(edit), bolt, customer));
+    StoredErasure erasure = operator.awaitRewrite(operator.erase(customer, "note"));
+    operator.awaitProgress(erasure, progress -> progress.getPurgedAt() != 0, () -> {});
+
+    Target target = restoreToCut(cut);
+    complete(erasure);
+
+    assertThat(listCopies(target.store, SECRET + "-note")).isEmpty();
   }
 
   @Test
