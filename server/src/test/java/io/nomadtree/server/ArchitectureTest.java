@@ -1,13 +1,16 @@
 package io.nomadtree.server;
 
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.tngtech.archunit.base.DescribedPredicate;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.domain.JavaPackage;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import io.nomadtree.server.runtime.Environment;
+import io.nomadtree.server.runtime.LruCache;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -75,6 +78,19 @@ class ArchitectureTest {
         .dependOnClassesThat()
         .resideInAnyPackage("..commit..", "..rpc..", "..replication..")
         .check(CLASSES);
+  }
+
+  /** The exceptions last for one evaluation, resize themselves, or have a small fixed size. */
+  @Test
+  void cachesComeFromTheAccountOfTheHeap() {
+    noClasses()
+        .that()
+        .haveNameNotMatching(".*\\.(NodeMemory|PredecessorLoader|ValueCache|WarmUpGate)")
+        .should()
+        .callConstructor(LruCache.class, long.class)
+        .orShould()
+        .callMethod(Runtime.class, "maxMemory")
+        .check(CLASSES.that(DescribedPredicate.not(resideInAPackage("..server.node.."))));
   }
 
   @Test

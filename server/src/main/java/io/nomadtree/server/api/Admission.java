@@ -5,6 +5,8 @@ import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.server.auth.Principal;
 import io.nomadtree.server.metrics.NodeMetrics;
+import io.nomadtree.server.runtime.MemoryShare;
+import io.nomadtree.server.runtime.NodeMemory;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.HashMap;
@@ -55,6 +57,9 @@ final class Admission {
   private record ClientKey(String subject, long id) {}
 
   private final ApiLimits limits;
+  private final NodeMemory memory;
+  private final long configuredBytes;
+  private final long capacityBytes;
   private final LongSupplier monotonicMillis;
   private final PermitQueue workQueue;
   private final PermitQueue downloadQueue;
@@ -84,7 +89,10 @@ final class Admission {
   private volatile int connectionLimit;
   private volatile boolean isQuiet = true;
 
-  Admission(ApiLimits limits, LongSupplier monotonicMillis) {
+  Admission(ApiLimits limits, NodeMemory memory, LongSupplier monotonicMillis) {
+    this.memory = memory;
+    configuredBytes = (long) limits.maxRequestMemoryMegabytes() << 20;
+    capacityBytes = Math.min(configuredBytes, memory.getShareBytes(MemoryShare.REQUESTS));
     connectionLimit = limits.maxConnections();
     this.limits = limits;
     this.monotonicMillis = monotonicMillis;
@@ -94,7 +102,7 @@ final class Admission {
     retrySchedule = new RetrySchedule(monotonicMillis);
     long minStalledMillis = limits.stallTimeoutMillis() / EVICTION_TIMEOUT_DIVISOR;
     replyBuffers = new ReplyBuffers(minStalledMillis);
-    attachmentBuffers = new AttachmentBuffers(getCapacityBytes() / 4, minStalledMillis);
+    attachmentBuffers = new AttachmentBuffers(capacityBytes / 4, minStalledMillis);
   }
 
   /** Sets the number of connections of which streams and queued syncs can take a share. */
@@ -182,13 +190,9 @@ final class Admission {
     int queuedCount = workQueue.getWaiterCount() + downloadQueue.getWaiterCount() + addedCount;
     if (queuedCount > limits.maxQueuedSyncs()
         || queuedCount + streamCount.get() > connectionLimit - connectionLimit / 8
-        || totalQueuedBytes.get() > getCapacityBytes() / 8 * 3) {
+        || totalQueuedBytes.get() > capacityBytes / 8 * 3) {
       throw new QueueFullException(queuedCount - 1, retrySchedule.reserveDelaySeconds());
     }
-  }
-
-  private long getCapacityBytes() {
-    return (long) limits.maxRequestMemoryMegabytes() << 20;
   }
 
   /** The resources of one request. The request's stages use it one after the other. */
@@ -248,7 +252,7 @@ final class Admission {
             "syncs are waiting, and they go first", SYNC_BACKLOG_DELAY_SECONDS);
       }
       attachmentBytes = bodyBytes;
-      if (totalAttachmentBytes.getAndAdd(bodyBytes) >= getCapacityBytes() / 16) {
+      if (totalAttachmentBytes.getAndAdd(bodyBytes) >= capacityBytes / 16) {
         throw new QueueFullException(
             "the node is receiving other attachments", ATTACHMENT_BACKLOG_DELAY_SECONDS);
       }
@@ -258,8 +262,8 @@ final class Admission {
      * Makes the request's buffer count toward the attachments' memory and the share of {@code
      * subject} in it. Call it after {@link #allowEviction}.
      */
-    void beginAttachmentDownload(String subject) {
-      attachmentBuffer = attachmentBuffers.new Buffer(subject, quota == null, reader);
+    void beginAttachmentDownload(String subject, Runnable disconnector) {
+      attachmentBuffer = attachmentBuffers.new Buffer(subject, quota == null, disconnector, reader);
     }
 
     /** Adds the operations of an upload to the request's cost. */
@@ -269,18 +273,30 @@ final class Admission {
 
     /** Accounts for {@code byteCount} more bytes of heap, which the caller then allocates. */
     void reserveMemory(long byteCount) {
-      reservedBytes += byteCount;
       costBytes += byteCount;
-      long capacityBytes = getCapacityBytes();
-      if (reservedBytes > LARGE_REQUEST_BYTES) {
-        capacityBytes -= capacityBytes / 8;
-      }
-      if (totalReservedBytes.addAndGet(byteCount) > capacityBytes) {
+      long totalBytes = setReservedBytes(reservedBytes + byteCount);
+      long maxBytes = reservedBytes > LARGE_REQUEST_BYTES ? capacityBytes / 8 * 7 : capacityBytes;
+      if (totalBytes > maxBytes || reservedBytes > configuredBytes / 8 * 7) {
         throw new NomadtreeException(
             ErrorCode.OVERLOADED,
             "the node is at its limit of %d MB for requests in progress"
-                .formatted(limits.maxRequestMemoryMegabytes()));
+                .formatted(capacityBytes >> 20));
       }
+    }
+
+    /**
+     * Returns the new sum of all requests. Where the heap has lowered the capacity, one counts at
+     * most three quarters of it, so that the largest is still admitted, alone. The caches make
+     * room.
+     */
+    private long setReservedBytes(long byteCount) {
+      long maxCountedBytes =
+          capacityBytes < configuredBytes ? capacityBytes / 4 * 3 : Long.MAX_VALUE;
+      long addedBytes =
+          Math.min(byteCount, maxCountedBytes) - Math.min(reservedBytes, maxCountedBytes);
+      memory.addBytes(byteCount - reservedBytes);
+      reservedBytes = byteCount;
+      return totalReservedBytes.addAndGet(addedBytes);
     }
 
     /**
@@ -288,24 +304,23 @@ final class Admission {
      * at a quarter of the memory, so that the largest reply is admitted beside small ones.
      */
     void reserveReplyMemory(long byteCount) {
-      long addedBytes = Math.min(byteCount, getCapacityBytes() / 4) - replyBytes;
+      long addedBytes = Math.min(byteCount, capacityBytes / 4) - replyBytes;
       if (addedBytes <= 0) {
         return;
       }
       replyBytes += addedBytes;
-      if (totalReplyBytes.addAndGet(addedBytes) > getCapacityBytes() / 8 * 3) {
+      if (totalReplyBytes.addAndGet(addedBytes) > capacityBytes / 8 * 3) {
         throw new NomadtreeException(
             ErrorCode.OVERLOADED,
             "back-office replies hold three eighths of the node's %d MB for requests in progress"
-                .formatted(limits.maxRequestMemoryMegabytes()));
+                .formatted(capacityBytes >> 20));
       }
       reserveMemory(addedBytes);
     }
 
     /** Frees all memory but {@code bodyBytes}, or rejects a sync that has joined a full queue. */
     void enterQueue(long bodyBytes) {
-      totalReservedBytes.addAndGet(bodyBytes - reservedBytes);
-      reservedBytes = bodyBytes;
+      setReservedBytes(bodyBytes);
       queuedBytes = bodyBytes;
       totalQueuedBytes.addAndGet(bodyBytes);
       checkQueueLimits(0);
@@ -320,11 +335,11 @@ final class Admission {
     /** The request's memory then counts as a download's. */
     void beginDownload() {
       downloadBytes = reservedBytes;
-      if (totalDownloadBytes.addAndGet(downloadBytes) > getCapacityBytes() / 2) {
+      if (totalDownloadBytes.addAndGet(downloadBytes) > capacityBytes / 2) {
         throw new NomadtreeException(
             ErrorCode.OVERLOADED,
             "downloads hold half of the node's %d MB for requests in progress"
-                .formatted(limits.maxRequestMemoryMegabytes()));
+                .formatted(capacityBytes >> 20));
       }
       if (!downloadQueue.hasFreePermit()) {
         checkQueueLimits(1);
@@ -339,7 +354,7 @@ final class Admission {
     boolean tryReserveBuffer(long byteCount, int maxUncountedBytes) {
       costBytes += byteCount;
       long addedBytes =
-          (byteCount <= maxUncountedBytes ? 0 : Math.min(byteCount, getCapacityBytes() / 4))
+          (byteCount <= maxUncountedBytes ? 0 : Math.min(byteCount, capacityBytes / 4))
               - bufferBytes;
       if (addedBytes == 0) {
         return true;
@@ -348,15 +363,14 @@ final class Admission {
         return false;
       }
       // The slow readers of other subjects cannot stop a backup or an export.
-      long maxBytes = getCapacityBytes() / 16 * (quota == null ? 7 : 6);
+      long maxBytes = capacityBytes / 16 * (quota == null ? 7 : 6);
       long excessBytes = totalDownloadBytes.addAndGet(addedBytes) - maxBytes;
       if (addedBytes > 0 && excessBytes > 0 && !replyBuffers.tryEvictStalled(excessBytes)) {
         totalDownloadBytes.addAndGet(-addedBytes);
         tryResizeAttachmentBuffer(bufferBytes);
         return false;
       }
-      totalReservedBytes.addAndGet(addedBytes);
-      reservedBytes += addedBytes;
+      setReservedBytes(reservedBytes + addedBytes);
       downloadBytes += addedBytes;
       bufferBytes += addedBytes;
       if (reader != null) {
@@ -371,8 +385,7 @@ final class Admission {
 
     /** Frees the memory of a request that stays open. A quarter of the connections is for syncs. */
     void beginStream() {
-      totalReservedBytes.addAndGet(-reservedBytes);
-      reservedBytes = 0;
+      setReservedBytes(0);
       isStream = true;
       endWork();
       int maxStreamCount = connectionLimit - connectionLimit / 4;
@@ -391,7 +404,7 @@ final class Admission {
         replyBuffers.setSize(reader, 0);
       }
       tryResizeAttachmentBuffer(0);
-      totalReservedBytes.addAndGet(-reservedBytes);
+      setReservedBytes(0);
       totalDownloadBytes.addAndGet(-downloadBytes);
       totalReplyBytes.addAndGet(-replyBytes);
       totalQueuedBytes.addAndGet(-queuedBytes);

@@ -10,7 +10,8 @@ import java.lang.management.ManagementFactory;
  *     downloading
  * @param maxQueuedSyncs syncs that wait for either
  * @param queueTimeoutMillis how long a sync waits at a time
- * @param maxRequestMemoryMegabytes the estimated heap for all requests in progress
+ * @param maxRequestMemoryMegabytes the estimated heap for all requests in progress, up to their
+ *     share of the heap
  * @param maxRequestsPerSecondPerSubject also the size of a burst; administrators are exempt
  * @param maxConcurrentRequestsPerSubject administrators are exempt
  * @param stallTimeoutMillis how long a TLS handshake can take, and a request or reply body can make

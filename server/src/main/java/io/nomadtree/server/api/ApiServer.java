@@ -15,6 +15,7 @@ import io.nomadtree.server.auth.TokenVerifier;
 import io.nomadtree.server.metrics.NodeMetrics;
 import io.nomadtree.server.network.ListenException;
 import io.nomadtree.server.network.TlsFiles;
+import io.nomadtree.server.runtime.NodeMemory;
 import io.nomadtree.server.sync.NodeService;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -36,6 +37,11 @@ public final class ApiServer implements AutoCloseable {
 
   /** Holds the longest path, 128 names of 255 bytes, with every byte percent-encoded. */
   private static final int MAX_REQUEST_LINE_BYTES = 128 << 10;
+
+  /** With TLS and an idle live-update stream. */
+  private static final long HEAP_BYTES_PER_CONNECTION = 8 << 10;
+
+  private static final int CONNECTION_HEAP_DIVISOR = 5;
 
   private static final int USUAL_HEADER_BYTES = 1 << 10;
   private static final int MAX_BODY_PART_BYTES = 64 << 10;
@@ -60,8 +66,12 @@ public final class ApiServer implements AutoCloseable {
 
   /** Creates a server for {@code service} and for further routes of the node. */
   public ApiServer(
-      NodeService service, Routes routes, TokenVerifier tokenVerifier, ApiLimits limits) {
-    this(service, routes, tokenVerifier, limits, IDLE_TIMEOUT_MILLIS);
+      NodeService service,
+      Routes routes,
+      TokenVerifier tokenVerifier,
+      ApiLimits limits,
+      NodeMemory memory) {
+    this(service, routes, tokenVerifier, limits, memory, IDLE_TIMEOUT_MILLIS);
   }
 
   ApiServer(
@@ -69,20 +79,29 @@ public final class ApiServer implements AutoCloseable {
       Routes routes,
       TokenVerifier tokenVerifier,
       ApiLimits limits,
+      NodeMemory memory,
       long idleTimeoutMillis) {
     this.limits = limits;
     this.idleTimeoutMillis = idleTimeoutMillis;
-    connections = new ConnectionTable(limits.maxConnections());
+    int maxConnectionCount =
+        Math.clamp(
+            memory.getHeapBytes() / CONNECTION_HEAP_DIVISOR / HEAP_BYTES_PER_CONNECTION,
+            1,
+            limits.maxConnections());
+    connections = new ConnectionTable(maxConnectionCount);
+    NodeMemory.Charge connectionCharge = memory.new Charge();
     codecPool = startCodecPool(threadCount + 1);
-    admission = new Admission(limits, () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()));
+    admission =
+        new Admission(limits, memory, () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()));
     admission.exportGauges(metrics);
     runPeriodically(admission::applyTimeouts, PERMIT_EXPIRY_INTERVAL_MILLIS);
-    DescriptorBudget descriptors = DescriptorBudget.createForProcess(limits.maxConnections());
+    DescriptorBudget descriptors = DescriptorBudget.createForProcess(maxConnectionCount);
     Runnable limitUpdate =
         () -> {
           int limit = descriptors.computeConnectionLimit(connections::countConnections);
           connections.setLimit(limit);
           admission.setConnectionLimit(limit);
+          connectionCharge.setBytes(HEAP_BYTES_PER_CONNECTION * connections.countConnections());
         };
     limitUpdate.run();
     runPeriodically(() -> codecPool.execute(limitUpdate), DESCRIPTOR_COUNT_INTERVAL_MILLIS);

@@ -115,7 +115,8 @@ final class Exchange {
   private void beginReply(Upload upload, long clientId) {
     allowEviction(upload, clientId);
     if (ATTACHMENT_DOWNLOAD_PATHS.contains(call.getPath())) {
-      upload.ticket.beginAttachmentDownload(upload.principal.subject());
+      upload.ticket.beginAttachmentDownload(
+          upload.principal.subject(), call.getConnection()::abortConnection);
     }
   }
 

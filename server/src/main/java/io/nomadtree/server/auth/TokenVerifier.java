@@ -19,6 +19,7 @@ import com.nimbusds.jwt.proc.DefaultJWTProcessor;
 import com.nimbusds.jwt.proc.JWTProcessor;
 import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.protocol.ErrorCode;
+import io.nomadtree.server.runtime.NodeMemory;
 import java.io.UncheckedIOException;
 import java.net.MalformedURLException;
 import java.text.ParseException;
@@ -37,7 +38,10 @@ import org.jspecify.annotations.Nullable;
  * expiry is checked on every use.
  */
 public final class TokenVerifier {
-  private static final long MAX_CACHED_CHARACTERS = 32 << 20;
+  private static final int CACHE_HEAP_DIVISOR = 40;
+
+  /** The token, and the grants that are parsed from it. */
+  private static final int HEAP_BYTES_PER_CHARACTER = 2;
 
   /** Bounds how long a cached token outlives the removal of its key from the provider. */
   private static final Duration CACHE_DURATION = Duration.ofMinutes(10);
@@ -53,25 +57,28 @@ public final class TokenVerifier {
   private final KeyRetriever keyRetriever;
   private final @Nullable EndedTokens endedTokens;
   private final @Nullable JWTProcessor<SecurityContext> oidcProcessor;
-  private final Cache<String, VerifiedToken> cache =
-      Caffeine.newBuilder()
-          .maximumWeight(MAX_CACHED_CHARACTERS)
-          .weigher((String token, VerifiedToken _) -> token.length())
-          .expireAfterWrite(CACHE_DURATION)
-          .executor(Runnable::run)
-          .build();
+  private final Cache<String, VerifiedToken> cache;
 
   /** Creates a verifier outside a cluster, which knows of no ended token. */
   public TokenVerifier(
       ClusterKey clusterKey, @Nullable OidcConfiguration oidc, InstantSource clock) {
-    this(clusterKey, oidc, clock, null);
+    this(clusterKey, oidc, clock, null, NodeMemory.createUnlimited());
   }
 
   public TokenVerifier(
       ClusterKey clusterKey,
       @Nullable OidcConfiguration oidc,
       InstantSource clock,
-      @Nullable EndedTokens endedTokens) {
+      @Nullable EndedTokens endedTokens,
+      NodeMemory memory) {
+    cache =
+        Caffeine.newBuilder()
+            .maximumWeight(memory.getHeapBytes() / CACHE_HEAP_DIVISOR)
+            .weigher((String token, VerifiedToken _) -> HEAP_BYTES_PER_CHARACTER * token.length())
+            .expireAfterWrite(CACHE_DURATION)
+            .executor(Runnable::run)
+            .build();
+    memory.addCache(cache);
     this.endedTokens = endedTokens;
     this.clock = clock;
     clusterTokens = new ClusterTokens(clusterKey);

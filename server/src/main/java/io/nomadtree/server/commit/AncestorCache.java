@@ -8,8 +8,10 @@ import io.nomadtree.server.proto.LeasedHistories;
 import io.nomadtree.server.proto.ShardRequest;
 import io.nomadtree.server.rpc.ShardMap;
 import io.nomadtree.server.rpc.ShardRouter;
+import io.nomadtree.server.runtime.NodeMemory;
 import io.nomadtree.server.shard.PackedHistories;
 import io.nomadtree.server.time.ClusterTime;
+import io.nomadtree.server.tree.Header;
 import io.nomadtree.server.tree.NodeHistory;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -24,7 +26,9 @@ import org.jspecify.annotations.Nullable;
  * for each node; thread-safe.
  */
 public final class AncestorCache {
-  private static final int MAX_ENTRY_COUNT = 100_000;
+  private static final int HEAP_DIVISOR = 80;
+  private static final int HEAP_BYTES_PER_ENTRY = 192;
+  private static final int HEAP_BYTES_PER_HEADER = 160;
 
   /** The versions in {@code history} at or below {@code finalThrough} are complete. */
   public record Entry(NodeHistory history, long finalThrough) {}
@@ -32,14 +36,28 @@ public final class AncestorCache {
   /** A use above {@code renewalTimestamp}, the middle of the lease, starts the one renewal. */
   private record Cached(Entry entry, long renewalTimestamp, AtomicBoolean isRenewed) {}
 
-  private final Cache<NodeId, Cached> entries =
-      Caffeine.newBuilder().executor(Runnable::run).maximumSize(MAX_ENTRY_COUNT).build();
+  private final Cache<NodeId, Cached> entries;
   private final ShardRouter router;
   private final ClusterTime time;
 
-  public AncestorCache(ShardRouter router, ClusterTime time) {
+  public AncestorCache(ShardRouter router, ClusterTime time, NodeMemory memory) {
     this.router = router;
     this.time = time;
+    entries =
+        memory.addCache(
+            Caffeine.newBuilder()
+                .executor(Runnable::run)
+                .maximumWeight(memory.getHeapBytes() / HEAP_DIVISOR)
+                .<NodeId, Cached>weigher((_, cached) -> estimateHeapBytes(cached.entry.history))
+                .build());
+  }
+
+  private static int estimateHeapBytes(NodeHistory history) {
+    long byteCount = HEAP_BYTES_PER_ENTRY;
+    for (Header header : history.headers()) {
+      byteCount += HEAP_BYTES_PER_HEADER + header.name().length();
+    }
+    return Math.clamp(byteCount, 0, Integer.MAX_VALUE);
   }
 
   /** Returns the entry however old it is, or null. */

@@ -1,6 +1,8 @@
 package io.nomadtree.server.commit;
 
 import io.nomadtree.server.runtime.MemoryBudget;
+import io.nomadtree.server.runtime.NodeMemory;
+import io.nomadtree.server.runtime.TaskKind;
 import io.nomadtree.server.validation.ChainMemory;
 import java.util.concurrent.Executor;
 
@@ -37,9 +39,9 @@ public final class EvaluationMemory {
   private final MemoryBudget budget;
   private final ChainMemory chainMemory;
 
-  public EvaluationMemory(long poolCapacityBytes) {
-    budget = new MemoryBudget("large uploads", poolCapacityBytes);
-    chainMemory = ChainMemory.ofEvaluationBytes(poolCapacityBytes);
+  public EvaluationMemory(NodeMemory memory, long poolCapacityBytes) {
+    budget = new MemoryBudget(memory, TaskKind.EVALUATIONS, poolCapacityBytes);
+    chainMemory = ChainMemory.ofEvaluationBytes(memory, poolCapacityBytes);
   }
 
   MemoryBudget.Reservation createReservation(Executor executor) {

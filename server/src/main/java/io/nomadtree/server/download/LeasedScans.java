@@ -5,6 +5,7 @@ import io.nomadtree.server.proto.ScanResponse;
 import io.nomadtree.server.rpc.ShardMap;
 import io.nomadtree.server.rpc.ShardQuorum;
 import io.nomadtree.server.rpc.ShardRouter;
+import io.nomadtree.server.runtime.NodeMemory;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -31,10 +32,10 @@ public final class LeasedScans {
   private final Map<Integer, HeldLeases> leasesByShard = new ConcurrentHashMap<>();
   private final QuorumProbes probes;
 
-  public LeasedScans(ShardRouter router, ClusterClock clock, long maxBytes) {
+  public LeasedScans(ShardRouter router, ClusterClock clock, NodeMemory memory, long maxBytes) {
     this.router = router;
     this.clock = clock;
-    results = new ScanResultCache(maxBytes);
+    results = new ScanResultCache(memory, maxBytes);
     probes = new QuorumProbes(router.getNodeId(), clock, router.getScheduler());
   }
 

@@ -2,6 +2,7 @@ package io.nomadtree.server.download;
 
 import com.google.protobuf.ByteString;
 import io.nomadtree.server.runtime.LruCache;
+import io.nomadtree.server.runtime.NodeMemory;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.Map;
@@ -38,8 +39,8 @@ public final class PageCache {
   private final Map<ByteString, CompletableFuture<ByteString>> runningFetches = new HashMap<>();
   private final Map<Event, LongAdder> eventCounts = new EnumMap<>(Event.class);
 
-  public PageCache(long maxBytes) {
-    chunks = new LruCache<>(maxBytes);
+  public PageCache(NodeMemory memory, long maxBytes) {
+    chunks = memory.createCache(maxBytes);
     for (Event event : Event.values()) {
       eventCounts.put(event, new LongAdder());
     }

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.nomadtree.server.proto.ScanRequest;
 import io.nomadtree.server.proto.ScanResponse;
 import io.nomadtree.server.runtime.LruCache;
+import io.nomadtree.server.runtime.NodeMemory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -30,8 +31,8 @@ final class ScanResultCache {
   private final LruCache<Key, List<Result>> resultsByKey;
   private final long maxBytesPerKey;
 
-  ScanResultCache(long maxBytes) {
-    resultsByKey = new LruCache<>(maxBytes);
+  ScanResultCache(NodeMemory memory, long maxBytes) {
+    resultsByKey = memory.createCache(maxBytes);
     maxBytesPerKey = maxBytes / 2;
   }
 

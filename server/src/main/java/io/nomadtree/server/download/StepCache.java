@@ -5,6 +5,7 @@ import io.nomadtree.core.Hashes;
 import io.nomadtree.core.Scope;
 import io.nomadtree.server.proto.Anchor;
 import io.nomadtree.server.runtime.LruCache;
+import io.nomadtree.server.runtime.NodeMemory;
 import io.nomadtree.server.tree.LinkTable;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -69,13 +70,13 @@ public final class StepCache {
   private final AtomicLong leadershipCount = new AtomicLong();
   private final AtomicLongArray recentFingerprints = new AtomicLongArray(1 << FINGERPRINT_BITS);
 
-  public StepCache(long maxBytes, PageCache pages) {
+  public StepCache(NodeMemory memory, long maxBytes, PageCache pages) {
     this.pages = pages;
-    entries = new LruCache<>(maxBytes / 16 * 6);
-    walkPages = new LruCache<>(maxBytes / 16 * 3);
-    fieldPages = new LruCache<>(maxBytes / 16 * 2);
-    linkTables = new LruCache<>(maxBytes / 16 * 4);
-    deltaPlans = new LruCache<>(maxBytes / 16);
+    entries = memory.createCache(maxBytes / 16 * 6);
+    walkPages = memory.createCache(maxBytes / 16 * 3);
+    fieldPages = memory.createCache(maxBytes / 16 * 2);
+    linkTables = memory.createCache(maxBytes / 16 * 4);
+    deltaPlans = memory.createCache(maxBytes / 16);
   }
 
   /** Returns a new ID for one term of one shard's leader. */

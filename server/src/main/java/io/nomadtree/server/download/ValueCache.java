@@ -9,6 +9,7 @@ import io.nomadtree.protocol.ValuePiece;
 import io.nomadtree.server.proto.CachedValuesRequest;
 import io.nomadtree.server.proto.CachedValuesResponse;
 import io.nomadtree.server.runtime.LruCache;
+import io.nomadtree.server.runtime.NodeMemory;
 import java.util.HexFormat;
 
 /**
@@ -23,11 +24,18 @@ public final class ValueCache {
   /** Enough for the subscriptions, two scopes and their anchors. */
   private static final long MAX_SUBJECT_BYTES = 6L * Limits.MAX_NAMED_VALUE_BYTES;
 
+  /** An upload in pieces ends only if its prefix stays cached. */
+  private static final long MIN_BYTES = 2 * MAX_SUBJECT_BYTES;
+
   /** An entry is a piece at offset 0. */
   private final LruCache<String, LruCache<ByteString, ValuePiece>> entriesBySubject;
 
-  public ValueCache(long maxBytes) {
-    entriesBySubject = new LruCache<>(Math.max(maxBytes, 2 * MAX_SUBJECT_BYTES));
+  public ValueCache(NodeMemory memory, long maxBytes) {
+    memory.addBytes(MIN_BYTES);
+    entriesBySubject = new LruCache<>(MIN_BYTES);
+    memory.addCache(
+        Math.max(0, maxBytes - MIN_BYTES),
+        limit -> entriesBySubject.setMaxBytes(MIN_BYTES + limit));
   }
 
   /** Throws if a piece is malformed. */

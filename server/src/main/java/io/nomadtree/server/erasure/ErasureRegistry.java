@@ -13,7 +13,6 @@ import io.nomadtree.server.proto.ShardWrites;
 import io.nomadtree.server.proto.StoredErasure;
 import io.nomadtree.server.redaction.Redaction;
 import io.nomadtree.server.rpc.Futures;
-import io.nomadtree.server.runtime.LruCache;
 import io.nomadtree.server.shard.Leadership;
 import io.nomadtree.server.shard.ShardState;
 import io.nomadtree.server.storage.KeySpace;
@@ -42,8 +41,6 @@ import org.jspecify.annotations.Nullable;
  * The shard's scheduler changes it, and any thread reads it.
  */
 final class ErasureRegistry {
-  private static final long MAX_CACHED_BYTES = 8 << 20;
-
   /** Replaced as a whole. The lists are by ID. */
   private record Index(
       NavigableMap<Long, StoredErasure> erasuresById,
@@ -54,10 +51,11 @@ final class ErasureRegistry {
 
   private final Leadership leadership;
   private final KeyValueStore store;
-  private final LruCache<StoredErasure, Redaction> redactions = new LruCache<>(MAX_CACHED_BYTES);
+  private final RedactionCache redactions;
   private volatile Index index;
 
-  ErasureRegistry(Leadership leadership) {
+  ErasureRegistry(Leadership leadership, RedactionCache redactions) {
+    this.redactions = redactions;
     this.leadership = leadership;
     store = leadership.getState().getStore();
     index = loadIndex(store);
@@ -164,13 +162,7 @@ final class ErasureRegistry {
   }
 
   Redaction loadRedaction(StoredErasure erasure) {
-    Redaction redaction = redactions.get(erasure);
-    if (redaction == null) {
-      ErasureDocument document = loadDocument(erasure);
-      redaction = new Redaction(document);
-      redactions.put(erasure, redaction, document.getSerializedSize());
-    }
-    return redaction;
+    return redactions.load(leadership, erasure, this::loadDocument);
   }
 
   /** Returns a number that rises with each change of an erasure outside its progress. */

@@ -56,7 +56,8 @@ public final class ErasureService {
       ShardRouter router,
       ClusterClock clock,
       NodePurger purger,
-      Supplier<List<Integer>> nodeIdLister) {}
+      Supplier<List<Integer>> nodeIdLister,
+      RedactionCache redactions) {}
 
   /**
    * The shard's other services.
@@ -93,7 +94,7 @@ public final class ErasureService {
     this.node = node;
     this.shard = shard;
     this.awaitsRestore = awaitsRestore;
-    registry = new ErasureRegistry(leadership);
+    registry = new ErasureRegistry(leadership, node.redactions());
     copies = new ErasureCopies(leadership, registry);
     filter = new UploadFilter(registry, leadership.getState(), node.router());
     sweeper =

@@ -10,6 +10,7 @@ import io.nomadtree.server.proto.ShardNotice;
 import io.nomadtree.server.rpc.Futures;
 import io.nomadtree.server.rpc.MissingShards;
 import io.nomadtree.server.rpc.ShardRouter;
+import io.nomadtree.server.runtime.LruCache;
 import io.nomadtree.server.shard.Leadership;
 import io.nomadtree.server.shard.ShardState;
 import io.nomadtree.server.tree.ChangeLog;
@@ -39,6 +40,7 @@ final class ChangePublisher {
   private static final int MAX_PATH_HEAP_BYTES = 32 << 20;
 
   private static final int HEAP_BYTES_PER_NAME = 48;
+  private static final int HEAP_BYTES_PER_SEGMENT = 256;
   private static final int READ_BYTES = 1 << 20;
 
   /**
@@ -46,13 +48,12 @@ final class ChangePublisher {
    *
    * @param isPartial whether it lacks paths that need an unavailable shard
    */
-  private record PathList(List<ChangedPath> paths, long heapBytes, boolean isPartial) {
+  record PathList(List<ChangedPath> paths, long heapBytes, boolean isPartial) {
     static final PathList TOO_MANY = new PathList(List.of(), MAX_PATH_HEAP_BYTES + 1L, false);
   }
 
   /** The changes of the write batches in {@code (after, last]}. */
-  private record Segment(
-      long after, long last, long createdMillis, CompletableFuture<PathList> paths) {}
+  private record Segment(long after, long last, long createdMillis, Object cacheKey) {}
 
   /** A write to the fields of {@code node}, or to its edge called {@code childName}. */
   private record Target(NodeId node, @Nullable String childName) {}
@@ -60,11 +61,17 @@ final class ChangePublisher {
   private final Leadership leadership;
   private final ShardRouter router;
   private final Executor pool;
+  private final LruCache<Object, CompletableFuture<PathList>> pathLists;
 
   /** Consecutive, oldest first. */
   private final Deque<Segment> segments = new ArrayDeque<>();
 
-  ChangePublisher(Leadership leadership, ShardRouter router) {
+  /** All leaders of a node share {@code pathLists}. An evicted segment is read again. */
+  ChangePublisher(
+      Leadership leadership,
+      ShardRouter router,
+      LruCache<Object, CompletableFuture<PathList>> pathLists) {
+    this.pathLists = pathLists;
     this.leadership = leadership;
     this.router = router;
     pool = leadership.getEnvironment().getBulkPool();
@@ -101,11 +108,12 @@ final class ChangePublisher {
     RecentChanges recent = leadership.getState().getTree().getRecentChanges();
     ChangedPaths.Builder reply =
         ChangedPaths.newBuilder().setBatchNumber(recent.getLastBatchNumber());
-    if (after > recent.getLastBatchNumber() || !coverBatches(after, recent)) {
+    List<CompletableFuture<PathList>> covering =
+        after > recent.getLastBatchNumber() ? null : coverBatches(after, recent);
+    if (covering == null) {
       return CompletableFuture.completedFuture(reply.setHasGap(true).build());
     }
-    return Futures.collect(
-            segments.stream().filter(segment -> segment.last > after).map(Segment::paths).toList())
+    return Futures.collect(covering)
         .thenApply(
             lists -> {
               if (lists.stream().mapToLong(PathList::heapBytes).sum() > MAX_PATH_HEAP_BYTES) {
@@ -117,33 +125,65 @@ final class ChangePublisher {
             });
   }
 
-  /** Makes the segments cover all batches that follow {@code after}, or returns false. */
-  private boolean coverBatches(long after, RecentChanges recent) {
+  /** Returns the paths of the segments that cover all batches after {@code after}, or null. */
+  private @Nullable List<CompletableFuture<PathList>> coverBatches(
+      long after, RecentChanges recent) {
     long nowMillis = leadership.getEnvironment().getMonotonicMillis();
     while (!segments.isEmpty()
         && segments.getFirst().createdMillis < nowMillis - SEGMENT_LIFETIME_MILLIS) {
-      segments.removeFirst();
+      pathLists.remove(segments.removeFirst().cacheKey);
     }
-    if (segments.stream().anyMatch(segment -> segment.paths.isCompletedExceptionally())
-        || (!segments.isEmpty() && after < segments.getFirst().after)) {
-      segments.clear();
+    List<CompletableFuture<PathList>> covering = new ArrayList<>();
+    boolean isUsable = segments.isEmpty() || after >= segments.getFirst().after;
+    for (Segment segment : segments) {
+      CompletableFuture<PathList> paths = pathLists.get(segment.cacheKey);
+      if (paths == null || paths.isCompletedExceptionally()) {
+        isUsable = false;
+      } else if (segment.last > after) {
+        covering.add(paths);
+      }
+    }
+    if (!isUsable) {
+      clearSegments();
+      covering.clear();
     }
     long covered = segments.isEmpty() ? after : segments.getLast().last;
-    if (covered >= recent.getLastBatchNumber()) {
-      return true;
+    if (covered < recent.getLastBatchNumber()) {
+      Map<Long, RecentChanges.Range> ranges = recent.listChanges(covered);
+      if (ranges == null) {
+        clearSegments();
+        return null;
+      }
+      Segment segment = new Segment(covered, recent.getLastBatchNumber(), nowMillis, new Object());
+      segments.addLast(segment);
+      CompletableFuture<PathList> paths = loadPaths(segment.cacheKey, ranges);
+      if (segment.last > after) {
+        covering.add(paths);
+      }
     }
-    Map<Long, RecentChanges.Range> ranges = recent.listChanges(covered);
-    if (ranges == null) {
-      segments.clear();
-      return false;
-    }
-    segments.addLast(
-        new Segment(
-            covered,
-            recent.getLastBatchNumber(),
-            nowMillis,
-            Futures.composeOn(pool, () -> resolveTargets(readTargets(ranges)))));
-    return true;
+    return covering;
+  }
+
+  private CompletableFuture<PathList> loadPaths(
+      Object cacheKey, Map<Long, RecentChanges.Range> ranges) {
+    CompletableFuture<PathList> paths =
+        Futures.composeOn(pool, () -> resolveTargets(readTargets(ranges)));
+    pathLists.put(cacheKey, paths, HEAP_BYTES_PER_SEGMENT);
+    var _ =
+        paths.thenAccept(
+            list -> {
+              if (!list.paths.isEmpty()) {
+                // The put ignores a list that is larger than the cache.
+                pathLists.remove(cacheKey);
+                pathLists.put(cacheKey, paths, HEAP_BYTES_PER_SEGMENT + list.heapBytes);
+              }
+            });
+    return paths;
+  }
+
+  private void clearSegments() {
+    segments.forEach(segment -> pathLists.remove(segment.cacheKey));
+    segments.clear();
   }
 
   /** Returns the last commit timestamp of each target. Every header change also writes an edge. */

@@ -89,7 +89,7 @@ public final class InspectionService {
     feed = new FeedReader(leadership, fence, budget, feedChunks);
     consumers = new ConsumerRegistry(leadership, gate);
     idempotencySecret = new IdempotencySecret(leadership);
-    changes = new ChangePublisher(leadership, router);
+    changes = new ChangePublisher(leadership, router, notices.pathLists);
     this.notices = notices;
     this.sourcePages = sourcePages;
     notices.addLeader(leadership.getShardId(), changes);

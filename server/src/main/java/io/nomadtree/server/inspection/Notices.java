@@ -5,6 +5,8 @@ import io.nomadtree.server.proto.NoticeMessage;
 import io.nomadtree.server.proto.ShardNotice;
 import io.nomadtree.server.rpc.ShardRouter;
 import io.nomadtree.server.runtime.Environment;
+import io.nomadtree.server.runtime.LruCache;
+import io.nomadtree.server.runtime.NodeMemory;
 import io.nomadtree.server.runtime.Scheduler;
 import io.nomadtree.server.runtime.Transport;
 import io.nomadtree.server.storage.Messages;
@@ -18,13 +20,24 @@ import org.jspecify.annotations.Nullable;
  * late, lost or from a former leader, so no answer depends on it. Thread-safe.
  */
 public final class Notices implements Transport.Receiver {
+  private static final int PATH_HEAP_DIVISOR = 80;
+
+  /** The changed paths that the leaders on this node have resolved lately. */
+  final LruCache<Object, CompletableFuture<ChangePublisher.PathList>> pathLists;
+
   private final int nodeId;
   private final Transport transport;
   private final Scheduler scheduler;
   private final NoticePublisher publisher;
   private final NoticeSubscriber subscriber;
 
-  public Notices(int nodeId, ShardRouter router, Environment environment, Transport transport) {
+  public Notices(
+      int nodeId,
+      ShardRouter router,
+      Environment environment,
+      Transport transport,
+      NodeMemory memory) {
+    pathLists = memory.createCache(memory.getHeapBytes() / PATH_HEAP_DIVISOR);
     this.nodeId = nodeId;
     this.transport = transport;
     scheduler = environment.createScheduler("notices");

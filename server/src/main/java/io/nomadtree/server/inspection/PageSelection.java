@@ -7,6 +7,7 @@ import io.nomadtree.server.rpc.BudgetedCalls;
 import io.nomadtree.server.rpc.Futures;
 import io.nomadtree.server.rpc.ShardMap;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
@@ -82,6 +83,7 @@ public final class PageSelection {
   /** Sends {@code request} to the shards that have a part of the page. */
   public CompletableFuture<List<ShardResponse>> loadParts(
       BudgetedCalls calls, ShardMap map, ShardRequest.Builder request) {
+    calls.reserveResponses(Arrays.stream(byteCountsByShard).sum());
     List<CompletableFuture<ShardResponse>> parts = new ArrayList<>();
     for (int shard = 0; shard < byteCountsByShard.length; shard++) {
       if (byteCountsByShard[shard] > 0) {

@@ -23,7 +23,6 @@ import org.slf4j.LoggerFactory;
  */
 final class Connection {
   private static final Logger LOGGER = LoggerFactory.getLogger(Connection.class);
-  private static final long QUEUE_CAPACITY_BYTES = 64 << 20;
   private static final ByteBuffer EMPTY = ByteBuffer.allocate(0);
 
   /** The polling worker calls the first two methods. Any thread calls the last one, once. */
@@ -40,7 +39,7 @@ final class Connection {
   private final SocketPoller poller;
   private final SocketBuffers buffers;
   private final MessageReader reader;
-  private final SendQueue queue = new SendQueue(QUEUE_CAPACITY_BYTES);
+  private final SendQueue queue;
   private final SilenceDetector silence = new SilenceDetector();
   private final Runnable flushAction = this::flush;
   private final AtomicBoolean isClosed = new AtomicBoolean();
@@ -62,7 +61,13 @@ final class Connection {
   private volatile boolean isSocketFull;
 
   /** All connections of {@code poller} can share {@code buffers}. */
-  Connection(Handshake handshake, Listener listener, SocketPoller poller, SocketBuffers buffers) {
+  Connection(
+      Handshake handshake,
+      Listener listener,
+      SocketPoller poller,
+      SocketBuffers buffers,
+      PeerBacklog backlog) {
+    queue = new SendQueue(backlog);
     this.handshake = handshake;
     this.listener = listener;
     this.poller = poller;
@@ -154,7 +159,7 @@ final class Connection {
   }
 
   private void releaseResources() {
-    queue.clear();
+    queue.close();
     unsentBytes = EMPTY;
     if (tls != null) {
       tls.close();

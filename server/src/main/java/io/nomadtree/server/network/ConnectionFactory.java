@@ -36,6 +36,7 @@ final class ConnectionFactory {
   private volatile @Nullable SslContext acceptorTls;
   private volatile @Nullable SslContext connectorTls;
   private final SocketPoller poller;
+  private final PeerBacklog backlog;
   private final long processId = RANDOM.nextLong();
   private final SocketBuffers buffers = new SocketBuffers();
   private final Set<Connection> connections = ConcurrentHashMap.newKeySet();
@@ -43,11 +44,13 @@ final class ConnectionFactory {
   private volatile @Nullable Thread acceptorThread;
   private volatile boolean isClosed;
 
-  ConnectionFactory(int nodeId, ClusterKey key, @Nullable TlsFiles tls, SocketPoller poller)
+  ConnectionFactory(
+      int nodeId, ClusterKey key, @Nullable TlsFiles tls, SocketPoller poller, PeerBacklog backlog)
       throws IOException {
     this.nodeId = nodeId;
     this.key = key;
     this.poller = poller;
+    this.backlog = backlog;
     if (tls != null) {
       loadTlsFiles(tls);
     }
@@ -141,7 +144,7 @@ final class ConnectionFactory {
   }
 
   private Connection createConnection(Handshake handshake, Connection.Listener listener) {
-    Connection connection = new Connection(handshake, listener, poller, buffers);
+    Connection connection = new Connection(handshake, listener, poller, buffers, backlog);
     connections.add(connection);
     if (isClosed) {
       connection.close("the transport is closed");

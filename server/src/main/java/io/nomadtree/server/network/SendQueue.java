@@ -11,9 +11,9 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * A queue of messages, bounded in bytes, that is consumed as a byte stream with a {@link
- * MessageHeader} before each. Any thread can call {@link #offer}, {@link #requestKeepAlive} and
- * {@link #getQueuedBytes}; one thread at a time calls the other methods.
+ * A queue of messages, bounded by the {@link PeerBacklog}, that is consumed as a byte stream with a
+ * {@link MessageHeader} before each. Any thread can call {@link #offer}, {@link #requestKeepAlive}
+ * and {@link #getQueuedBytes}; one thread at a time calls the other methods.
  */
 final class SendQueue {
   /** Counted for each message in addition to its size: its header and its objects. */
@@ -30,7 +30,7 @@ final class SendQueue {
     }
   }
 
-  private final long capacityBytes;
+  private final PeerBacklog backlog;
   private final Queue<Message> messages = new ConcurrentLinkedQueue<>();
   private final AtomicLong queuedBytes = new AtomicLong();
 
@@ -38,19 +38,23 @@ final class SendQueue {
   private ByteString remainder = ByteString.EMPTY;
 
   private volatile boolean isKeepAliveRequested;
+  private volatile boolean isClosed;
 
-  SendQueue(long capacityBytes) {
-    this.capacityBytes = capacityBytes;
+  SendQueue(PeerBacklog backlog) {
+    this.backlog = backlog;
   }
 
-  /** Returns false if the queue is full. The last accepted message can exceed the capacity. */
+  /** Returns false if the queue is full. The last accepted message can exceed the limit. */
   boolean offer(Message message) {
-    long cost = getCost(message);
-    if (queuedBytes.getAndAdd(cost) >= capacityBytes) {
-      queuedBytes.addAndGet(-cost);
+    if (queuedBytes.get() >= backlog.getQueueLimitBytes()) {
       return false;
     }
-    return messages.add(message);
+    addQueuedBytes(getCost(message));
+    messages.add(message);
+    if (isClosed) {
+      dropMessages();
+    }
+    return true;
   }
 
   /** Makes the stream continue, with a keep-alive if it has no message. */
@@ -97,7 +101,7 @@ final class SendQueue {
     if (message == null) {
       return false;
     }
-    queuedBytes.addAndGet(-getCost(message));
+    addQueuedBytes(-getCost(message));
     target.putInt(new MessageHeader(message.channel, message.size).encode());
     if (!(message.content instanceof MessageLite content)) {
       remainder = (ByteString) message.content;
@@ -113,10 +117,21 @@ final class SendQueue {
     return true;
   }
 
-  void clear() {
+  /** Drops the queued messages, and all later ones. */
+  void close() {
+    isClosed = true;
     remainder = ByteString.EMPTY;
+    dropMessages();
+  }
+
+  private void addQueuedBytes(long byteCount) {
+    long oldBytes = queuedBytes.getAndAdd(byteCount);
+    backlog.recordResize(oldBytes, oldBytes + byteCount);
+  }
+
+  private void dropMessages() {
     for (Message message = messages.poll(); message != null; message = messages.poll()) {
-      queuedBytes.addAndGet(-getCost(message));
+      addQueuedBytes(-getCost(message));
     }
   }
 

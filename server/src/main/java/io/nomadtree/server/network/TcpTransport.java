@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import io.netty.channel.Channel;
 import io.nomadtree.server.auth.ClusterKey;
+import io.nomadtree.server.runtime.NodeMemory;
 import io.nomadtree.server.runtime.Scheduler;
 import io.nomadtree.server.runtime.SystemEnvironment;
 import io.nomadtree.server.runtime.Transport;
@@ -62,12 +63,15 @@ public final class TcpTransport implements Transport, AutoCloseable {
       Map<Integer, InetSocketAddress> addressesByNodeId,
       ClusterKey key,
       @Nullable TlsFiles tls,
-      SystemEnvironment environment)
+      SystemEnvironment environment,
+      NodeMemory memory)
       throws IOException {
     this.nodeId = nodeId;
     this.environment = environment;
     scheduler = environment.createScheduler("transport");
-    factory = new ConnectionFactory(nodeId, key, tls, environment.getSocketPoller());
+    factory =
+        new ConnectionFactory(
+            nodeId, key, tls, environment.getSocketPoller(), new PeerBacklog(memory));
     dispatcher = new ChannelDispatcher(scheduler);
     addressesByNodeId.forEach(this::setPeerAddress);
     scheduler.execute(this::tick);

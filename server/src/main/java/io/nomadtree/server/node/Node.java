@@ -31,6 +31,7 @@ import io.nomadtree.server.proto.ShardRequest;
 import io.nomadtree.server.recovery.SalvageService;
 import io.nomadtree.server.relay.RelayTransport;
 import io.nomadtree.server.replication.RaftReplication;
+import io.nomadtree.server.runtime.NodeMemory;
 import io.nomadtree.server.runtime.SystemEnvironment;
 import io.nomadtree.server.shard.ShardKeys;
 import io.nomadtree.server.storage.FileStorageEngine;
@@ -154,12 +155,15 @@ final class Node implements AutoCloseable {
 
     closeAtShutdown(
         DataDirectory.open(configuration.dataDirectory(), layout, nodeId, LOCK_TIMEOUT));
+    NodeMemory memory =
+        new NodeMemory(Runtime.getRuntime().maxMemory(), environment.createScheduler("memory"));
     FileStorageEngine storage =
         closeAtShutdown(
             new FileStorageEngine(
                 configuration.dataDirectory(),
                 tuning.computeStorageMemoryBytes(),
-                ShardKeys::isIdKey));
+                ShardKeys::isIdKey,
+                memory));
     shutdownSteps.add(environment);
     ArchiveLocations archiveLocations =
         closeAtShutdown(
@@ -177,7 +181,8 @@ final class Node implements AutoCloseable {
                 layout.listPeerAddresses(),
                 key.deriveKey("peers of " + layout.formatIdentity()),
                 tls,
-                environment));
+                environment,
+                memory));
     connections.listen(new InetSocketAddress(listenAddress, member.peerPort()));
     RelayTransport transport = RelayTransport.start(nodeId, environment, connections);
 
@@ -188,7 +193,8 @@ final class Node implements AutoCloseable {
             transport,
             storage,
             openMarker.get(),
-            tuning.createReplicationOptions());
+            tuning.createReplicationOptions(),
+            memory);
     NodeCore service =
         new NodeCore(
             new NodeResources(
@@ -198,6 +204,7 @@ final class Node implements AutoCloseable {
                 layout.createFoundingMap(),
                 foundsCluster,
                 environment,
+                memory,
                 transport,
                 storage,
                 replication,
@@ -260,8 +267,10 @@ final class Node implements AutoCloseable {
                     key,
                     configuration.oidc(),
                     () -> Instant.ofEpochMilli(service.getTime().estimateUnixMillis()),
-                    startEndedTokens(service, environment, transport)),
-                Objects.requireNonNullElseGet(configuration.limits(), ApiLimits::createDefault)));
+                    startEndedTokens(service, environment, transport),
+                    memory),
+                Objects.requireNonNullElseGet(configuration.limits(), ApiLimits::createDefault),
+                memory));
     api.getMetrics()
         .addProcess(
             service.getTopology()::describeReplicas,

@@ -8,6 +8,7 @@ import io.nomadtree.server.replication.proto.GroupPlacement;
 import io.nomadtree.server.replication.proto.RejoinResponse;
 import io.nomadtree.server.replication.proto.ReplicaMessage;
 import io.nomadtree.server.runtime.Environment;
+import io.nomadtree.server.runtime.NodeMemory;
 import io.nomadtree.server.runtime.Scheduler;
 import io.nomadtree.server.runtime.Transport;
 import io.nomadtree.server.storage.KeyValueStore;
@@ -35,6 +36,7 @@ public final class RaftReplication implements Replication {
   private final Environment environment;
   private final StorageEngine engine;
   private final ReplicationOptions options;
+  private final ReplicaMemory replicaMemory;
   private final SharedLog sharedLog;
   private final SnapshotThrottle snapshotThrottle;
   private final NodeHeartbeat heartbeat;
@@ -50,17 +52,10 @@ public final class RaftReplication implements Replication {
       Environment environment,
       Transport transport,
       StorageEngine engine,
-      SyncMarker marker) {
-    this(nodeId, environment, transport, engine, marker, ReplicationOptions.DEFAULT);
-  }
-
-  public RaftReplication(
-      int nodeId,
-      Environment environment,
-      Transport transport,
-      StorageEngine engine,
       SyncMarker marker,
-      ReplicationOptions options) {
+      ReplicationOptions options,
+      NodeMemory memory) {
+    replicaMemory = new ReplicaMemory(memory, options.heapLogBytes());
     this.nodeId = nodeId;
     this.environment = environment;
     this.engine = engine;
@@ -93,11 +88,13 @@ public final class RaftReplication implements Replication {
             stamps,
             failureDetector,
             snapshotThrottle,
+            replicaMemory,
             this::fork);
     Replica replica = new Replica(context, placement, scheduler, sharedLog, engine, stateMachine);
     if (replicasByGroupId.putIfAbsent(groupId, replica) != null) {
       throw new IllegalArgumentException("groupId=" + groupId + " is already started");
     }
+    replicaMemory.setReplicaCount(replicasByGroupId.size());
     replica.start();
     stamps.announceRun(placement.getConfiguration().getVoterNodeIdsList());
     return replica;
@@ -127,7 +124,11 @@ public final class RaftReplication implements Replication {
   public CompletableFuture<Void> deleteReplica(int groupId) {
     return Objects.requireNonNull(replicasByGroupId.get(groupId), "the group is not started")
         .delete()
-        .thenRun(() -> replicasByGroupId.remove(groupId));
+        .thenRun(
+            () -> {
+              replicasByGroupId.remove(groupId);
+              replicaMemory.setReplicaCount(replicasByGroupId.size());
+            });
   }
 
   @Override

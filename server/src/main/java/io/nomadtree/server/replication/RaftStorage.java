@@ -119,7 +119,7 @@ final class RaftStorage implements RaftStore, StateMachine {
     unappliedBytes +=
         ControlEntries.isControlEntry(entry) ? APPLY_BATCH_BYTES : entry.getSerializedSize();
     cachedBytes += entry.getPayload().size();
-    if (cachedBytes >= context.options().heapLogBytes()) {
+    if (cachedBytes >= context.memory().getLogBytes()) {
       evictEntries(index, index + 1);
     } else if (index % context.options().heapLogEntryCount() == 0) {
       // This preempts MicroRaft's own snapshot, which can move the head of its ring buffer back

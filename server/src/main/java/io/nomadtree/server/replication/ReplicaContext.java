@@ -14,6 +14,7 @@ record ReplicaContext(
     StampExchange stamps,
     FailureDetector failureDetector,
     SnapshotThrottle snapshotThrottle,
+    ReplicaMemory memory,
     Forker forker) {
 
   /** Creates the first store of a new group. */

@@ -4,7 +4,8 @@ package io.nomadtree.server.replication;
  * The size limits of replicas. Tests lower them to reach truncation and snapshots quickly.
  *
  * @param maxAppendBytes of the entries in one message; a larger entry travels alone
- * @param heapLogBytes of committed entries that stay in the heap for a follower that lacks them
+ * @param heapLogBytes of committed entries that stay in the heap for a follower that lacks them.
+ *     {@link ReplicaMemory} can lower it
  * @param heapLogEntryCount likewise
  * @param segmentBytes the unit in which the log on disk is truncated
  * @param retainedSegmentCount applied segments kept on disk, so that a replica that was away for a

@@ -59,6 +59,16 @@ public record BudgetedCalls(ShardRouter router, MemoryAccount memory, MissingSha
         shard, callWithLimit(limited -> router.call(shard, limited), request, expectedBytes));
   }
 
+  /**
+   * Call it before a round of calls whose responses have {@code encodedBytes} in all. A read that
+   * must wait has then sent none of them, and starts again with the heap for the whole round.
+   */
+  public void reserveResponses(long encodedBytes) {
+    long heapBytes = MemoryBudget.estimateParsedBytes(encodedBytes);
+    memory.addBytes(heapBytes);
+    memory.subtractBytes(heapBytes);
+  }
+
   /** As {@link ShardRouter#callEach}, with {@code expectedBytes} for each response. */
   public CompletableFuture<List<ShardResponse>> callEach(
       List<ShardMap.Shard> shards, ShardRequest.Builder request, long expectedBytes) {
@@ -116,6 +126,7 @@ public record BudgetedCalls(ShardRouter router, MemoryAccount memory, MissingSha
    */
   public CompletableFuture<List<ShardResponse>> callPrefix(List<Call> calls, long maxBytes) {
     List<Call> batch = calls.subList(0, Math.min(calls.size(), MAX_CONCURRENT_CALL_COUNT));
+    reserveResponses(batch.stream().mapToLong(Call::expectedBytes).sum());
     List<CompletableFuture<ShardResponse>> probes = new ArrayList<>();
     for (Call call : batch) {
       probes.add(

@@ -15,6 +15,8 @@ import io.nomadtree.server.proto.SourceQuery;
 import io.nomadtree.server.rpc.Futures;
 import io.nomadtree.server.rpc.ShardMap;
 import io.nomadtree.server.rpc.ShardRouter;
+import io.nomadtree.server.runtime.MemoryShare;
+import io.nomadtree.server.runtime.NodeMemory;
 import io.nomadtree.server.tree.Cell;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -41,10 +43,10 @@ import org.jspecify.annotations.Nullable;
  * SourcePreloader} the rest. One for each node; thread-safe.
  */
 public final class SourceCache {
-  private static final int MAX_ENTRY_COUNT = 500_000;
-  private static final int MAX_BYTES = 128 << 20;
+  /** Without its history. A partition takes about three times as much. */
+  private static final int HEAP_BYTES_PER_ENTRY = 112;
 
-  /** The rest of both limits remains for misses, because passing one empties the cache. */
+  /** The rest of the limit remains for misses, because passing it empties the cache. */
   private static final double MAX_PRELOADED_SHARE = 0.75;
 
   /** A column with this many entries is worth preloading, also if no rule names its partition. */
@@ -74,12 +76,13 @@ public final class SourceCache {
       return partitions.computeIfAbsent(placementKey, _ -> new CachedSources());
     }
 
-    boolean exceeds(double share) {
-      return entryCount + partitions.size() > share * MAX_ENTRY_COUNT
-          || byteCount > share * MAX_BYTES;
+    long estimateHeapBytes() {
+      return byteCount + HEAP_BYTES_PER_ENTRY * (entryCount + 3L * partitions.size());
     }
   }
 
+  private final long maxBytes;
+  private final NodeMemory.Charge charge;
   private final ShardRouter router;
   private final Executor bulkPool;
   private final AtomicInteger prefetchCredit = new AtomicInteger(PREFETCHED_UPLOAD_COUNT);
@@ -87,10 +90,12 @@ public final class SourceCache {
   private final Map<Integer, SourceLoadQueue> queuesByShardId = new ConcurrentHashMap<>();
   private volatile Contents contents = new Contents();
 
-  public SourceCache(ShardRouter router, Executor bulkPool) {
+  public SourceCache(ShardRouter router, Executor bulkPool, NodeMemory memory) {
+    maxBytes = memory.getShareBytes(MemoryShare.RULE_SOURCES);
+    charge = memory.new Charge();
     this.router = router;
     this.bulkPool = bulkPool;
-    pages = new SourcePageCache(bulkPool);
+    pages = new SourcePageCache(bulkPool, memory);
   }
 
   /** Counts one upload, and returns whether one of the last few has missed the cache. */
@@ -100,6 +105,7 @@ public final class SourceCache {
 
   public void clear() {
     contents = new Contents();
+    charge.setBytes(0);
     pages.clear();
   }
 
@@ -130,7 +136,7 @@ public final class SourceCache {
    */
   CompletableFuture<@Nullable NodeId> loadPage(Cell first) {
     synchronized (this) {
-      if (contents.exceeds(MAX_PRELOADED_SHARE)) {
+      if (contents.estimateHeapBytes() > MAX_PRELOADED_SHARE * maxBytes) {
         return CompletableFuture.completedFuture(null);
       }
     }
@@ -323,8 +329,9 @@ public final class SourceCache {
             }
           }
         });
-    if (contents.exceeds(1)) {
+    if (contents.estimateHeapBytes() > maxBytes) {
       contents = new Contents();
     }
+    charge.setBytes(contents.estimateHeapBytes());
   }
 }

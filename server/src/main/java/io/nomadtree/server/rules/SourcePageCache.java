@@ -2,9 +2,11 @@ package io.nomadtree.server.rules;
 
 import io.nomadtree.server.proto.SourcePage;
 import io.nomadtree.server.runtime.LruCache;
+import io.nomadtree.server.runtime.NodeMemory;
 import io.nomadtree.server.tree.Cell;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -14,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * Thread-safe.
  */
 public final class SourcePageCache {
-  private static final int MAX_BYTES = 32 << 20;
+  private static final int HEAP_DIVISOR = 80;
   private static final int ENTRY_BYTES = 200;
 
   /** An erasure under another leader changes no timestamp, so a page ends with its term. */
@@ -23,10 +25,12 @@ public final class SourcePageCache {
   record Page(long finalThrough, SourcePage content) {}
 
   private final Executor bulkPool;
-  private volatile LruCache<Key, Page> pages = new LruCache<>(MAX_BYTES);
+  private final LruCache<Key, Page> pages;
+  private final AtomicLong clearCount = new AtomicLong();
   private CompletableFuture<?> lastTask = CompletableFuture.completedFuture(null);
 
-  SourcePageCache(Executor bulkPool) {
+  SourcePageCache(Executor bulkPool, NodeMemory memory) {
+    pages = memory.createCache(memory.getHeapBytes() / HEAP_DIVISOR);
     this.bulkPool = bulkPool;
   }
 
@@ -40,14 +44,21 @@ public final class SourcePageCache {
 
   /** Replaces the page of {@code key}. {@code updater} gets the cached one, or null. */
   Page updatePage(Key key, Function<@Nullable Page, Page> updater) {
-    // A page that is being read during a clear goes to the discarded instance.
-    LruCache<Key, Page> target = pages;
-    Page page = updater.apply(target.get(key));
-    target.put(key, page, ENTRY_BYTES + page.content.getSerializedSize());
+    long previousClearCount = clearCount.get();
+    Page page = updater.apply(pages.get(key));
+    synchronized (pages) {
+      // A page that was being read during a clear can hold erased values.
+      if (clearCount.get() == previousClearCount) {
+        pages.put(key, page, ENTRY_BYTES + page.content.getSerializedSize());
+      }
+    }
     return page;
   }
 
   void clear() {
-    pages = new LruCache<>(MAX_BYTES);
+    synchronized (pages) {
+      pages.clear();
+      clearCount.incrementAndGet();
+    }
   }
 }

@@ -13,9 +13,10 @@ public final class LruCache<K, V> {
   private record Slot<V>(V value, long byteCount) {}
 
   private final SequencedMap<K, Slot<V>> slots = new LinkedHashMap<>(16, 0.75f, true);
-  private final long maxBytes;
+  private long maxBytes;
   private long totalBytes;
 
+  /** A cache that outlives a task comes from {@link NodeMemory#createCache} instead. */
   public LruCache(long maxBytes) {
     this.maxBytes = maxBytes;
   }
@@ -27,6 +28,16 @@ public final class LruCache<K, V> {
 
   public synchronized long getByteCount() {
     return totalBytes;
+  }
+
+  public synchronized void setMaxBytes(long value) {
+    maxBytes = value;
+    evictFor(0);
+  }
+
+  public synchronized void remove(K key) {
+    Slot<V> slot = slots.remove(key);
+    totalBytes -= slot == null ? 0 : slot.byteCount;
   }
 
   public synchronized void clear() {

@@ -2,8 +2,7 @@ package io.nomadtree.server.runtime;
 
 import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.protocol.ErrorCode;
-import java.util.ArrayDeque;
-import java.util.Deque;
+import io.nomadtree.server.runtime.TaskPools.Pool;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -12,9 +11,10 @@ import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Bounds the estimated heap of one kind of task on a node. A task reserves memory before it
- * allocates it. One that does not fit gives up all that it holds, and waits in arrival order, so
- * waiting cannot deadlock. Large tasks have their own pool, and delay no usual one. Thread-safe.
+ * Admits one kind of task to the {@link NodeMemory} by its estimated heap. A task reserves memory
+ * before it allocates it. One that does not fit gives up all that it holds, and waits in arrival
+ * order, so waiting cannot deadlock. Large tasks have their own pool, and delay no usual one.
+ * Thread-safe.
  */
 public final class MemoryBudget {
   /** The limits on the number of requests bound smaller tasks. */
@@ -41,24 +41,21 @@ public final class MemoryBudget {
     }
   }
 
-  private static final class Pool {
-    final Deque<Reservation> queue = new ArrayDeque<>();
-    long reservedBytes;
-    long queuedBytes;
-  }
-
-  private final String taskDescription;
+  private final TaskKind kind;
   private final long poolCapacityBytes;
-  private final Pool usualPool = new Pool();
-  private final Pool largePool = new Pool();
+  private final TaskPools pools;
+  private final Pool usualPool;
+  private final Pool largePool;
 
-  /**
-   * A task above {@code poolCapacityBytes} runs alone in its pool. {@code taskDescription} is a
-   * plural for messages.
-   */
-  public MemoryBudget(String taskDescription, long poolCapacityBytes) {
-    this.taskDescription = taskDescription;
+  /** A task above {@code poolCapacityBytes}, or above the free heap, runs alone in its pool. */
+  public MemoryBudget(NodeMemory memory, TaskKind kind, long poolCapacityBytes) {
+    this.kind = kind;
     this.poolCapacityBytes = poolCapacityBytes;
+    pools = memory.getTaskPools();
+    long guaranteedBytes =
+        memory.getShareBytes(MemoryShare.USUAL_TASKS) * kind.guaranteedPercent / 100;
+    usualPool = pools.createPool(guaranteedBytes, poolCapacityBytes);
+    largePool = pools.createPool(/* guaranteedBytes= */ 0, poolCapacityBytes);
   }
 
   /** Returns the estimated heap of protobuf messages with that encoded size. */
@@ -118,22 +115,6 @@ public final class MemoryBudget {
     return byteCount < MIN_LARGE_BYTES ? usualPool : largePool;
   }
 
-  private boolean hasCapacity(long otherBytes, long byteCount) {
-    return otherBytes == 0 || otherBytes + byteCount <= poolCapacityBytes;
-  }
-
-  private void startWaiters(Pool pool) {
-    while (!pool.queue.isEmpty()
-        && hasCapacity(pool.reservedBytes, pool.queue.getFirst().sizeBytes)) {
-      Reservation next = pool.queue.removeFirst();
-      Runnable task = Objects.requireNonNull(next.queuedTask);
-      next.queuedTask = null;
-      pool.queuedBytes -= next.sizeBytes;
-      pool.reservedBytes += next.sizeBytes;
-      next.executor.execute(task);
-    }
-  }
-
   /** The memory of one task. */
   public final class Reservation {
     private final Executor executor;
@@ -156,7 +137,7 @@ public final class MemoryBudget {
         task.run();
         return;
       }
-      synchronized (MemoryBudget.this) {
+      synchronized (pools) {
         if (isClosed) {
           return;
         }
@@ -166,14 +147,14 @@ public final class MemoryBudget {
           throw new NomadtreeException(
               ErrorCode.OVERLOADED,
               "%d %s wait for the memory of a node"
-                  .formatted(target.queue.size(), taskDescription));
+                  .formatted(target.queue.size(), kind.description));
         }
         pool = target;
         sizeBytes = byteCount;
         queuedTask = task;
         target.queue.addLast(this);
         target.queuedBytes += byteCount;
-        startWaiters(target);
+        pools.startWaiters();
       }
     }
 
@@ -182,19 +163,22 @@ public final class MemoryBudget {
       if (byteCount < MIN_COUNTED_BYTES) {
         return true;
       }
-      synchronized (MemoryBudget.this) {
+      synchronized (pools) {
         if (byteCount <= sizeBytes) {
           return true;
         }
         Pool target = selectPool(byteCount);
         long ownBytes = target == pool ? sizeBytes : 0;
         if (isClosed
+            || queuedTask != null
             || (target != pool && !target.queue.isEmpty())
-            || !hasCapacity(target.reservedBytes - ownBytes, byteCount)) {
+            || !target.hasCapacity(ownBytes, byteCount)) {
           return false;
         }
-        target.reservedBytes += byteCount;
-        releaseMemory();
+        target.addBytes(byteCount - ownBytes);
+        if (target != pool) {
+          releaseMemory();
+        }
         pool = target;
         sizeBytes = byteCount;
         return true;
@@ -203,10 +187,24 @@ public final class MemoryBudget {
 
     /** Frees the memory, or leaves the queue, permanently. */
     public void close() {
-      synchronized (MemoryBudget.this) {
+      synchronized (pools) {
         isClosed = true;
         releaseMemory();
       }
+    }
+
+    long getSizeBytes() {
+      return sizeBytes;
+    }
+
+    /** Call it once the reservation has left its queue. */
+    void start() {
+      Pool target = Objects.requireNonNull(pool);
+      Runnable task = Objects.requireNonNull(queuedTask);
+      queuedTask = null;
+      target.queuedBytes -= sizeBytes;
+      target.addBytes(sizeBytes);
+      executor.execute(task);
     }
 
     private void releaseMemory() {
@@ -215,7 +213,7 @@ public final class MemoryBudget {
         return;
       }
       if (queuedTask == null) {
-        previous.reservedBytes -= sizeBytes;
+        previous.addBytes(-sizeBytes);
       } else {
         previous.queue.remove(this);
         previous.queuedBytes -= sizeBytes;
@@ -223,7 +221,7 @@ public final class MemoryBudget {
       pool = null;
       queuedTask = null;
       sizeBytes = 0;
-      startWaiters(previous);
+      pools.startWaiters();
     }
   }
 }

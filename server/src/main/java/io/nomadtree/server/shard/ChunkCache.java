@@ -1,6 +1,7 @@
 package io.nomadtree.server.shard;
 
 import io.nomadtree.server.runtime.LruCache;
+import io.nomadtree.server.runtime.NodeMemory;
 import io.nomadtree.server.storage.KeyValueStore;
 import java.util.Arrays;
 import java.util.List;
@@ -14,7 +15,7 @@ import java.util.function.LongConsumer;
 public final class ChunkCache {
   public static final int MAX_CHUNK_BYTES = 256 << 10;
 
-  static final ChunkCache DISABLED = new ChunkCache(0);
+  static final ChunkCache DISABLED = new ChunkCache(NodeMemory.createUnlimited(), 0);
 
   private static final int BYTES_PER_TRANSACTION = 64;
 
@@ -23,8 +24,8 @@ public final class ChunkCache {
 
   private final LruCache<Long, Entry> entriesByTimestamp;
 
-  public ChunkCache(long maxBytes) {
-    entriesByTimestamp = new LruCache<>(maxBytes);
+  public ChunkCache(NodeMemory memory, long maxBytes) {
+    entriesByTimestamp = memory.createCache(maxBytes);
   }
 
   public void clear() {

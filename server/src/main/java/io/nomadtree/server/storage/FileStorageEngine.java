@@ -6,7 +6,9 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.nomadtree.server.runtime.DurableFiles;
+import io.nomadtree.server.runtime.MemoryShare;
 import io.nomadtree.server.runtime.NativeLibraries;
+import io.nomadtree.server.runtime.NodeMemory;
 import java.io.File;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -39,22 +41,29 @@ public final class FileStorageEngine implements StorageEngine, AutoCloseable {
   private final FileChannel lockFile;
   private final ReadProbe readProbe;
   private final RocksTuning tuning;
+  private final NodeMemory memory;
   private final WriteBufferBudget bufferBudget;
   private final KeyFilter.Pool filterPool;
   private final Map<String, Runnable> closeActionsByName = new HashMap<>();
   private final Map<String, BufferedStore> storesByName = new ConcurrentHashMap<>();
   private boolean isClosed;
 
+  /** Opens the engine outside a node. */
+  public FileStorageEngine(
+      Path dataDirectory, long memoryBudgetBytes, Predicate<byte[]> isFiltered) {
+    this(dataDirectory, memoryBudgetBytes, isFiltered, NodeMemory.createUnlimited());
+  }
+
   /**
    * Opens or creates {@code dataDirectory}.
    *
-   * @param memoryBudgetBytes half is RocksDB's block cache. The other half, and at most a quarter
-   *     of the heap, is for the state stores' write buffers and key filters
+   * @param memoryBudgetBytes half is RocksDB's block cache. The other half, and at most their share
+   *     of {@code memory}, is for the state stores' write buffers and key filters
    * @param isFiltered selects the keys whose absence a {@link KeyFilter} proves. It must be the
    *     same whenever the directory is opened
    */
   public FileStorageEngine(
-      Path dataDirectory, long memoryBudgetBytes, Predicate<byte[]> isFiltered) {
+      Path dataDirectory, long memoryBudgetBytes, Predicate<byte[]> isFiltered, NodeMemory memory) {
     // With that variable, RocksDB reuses one file.
     if (System.getenv("ROCKSDB_SHAREDLIB_DIR") == null) {
       NativeLibraries.loadLibrary("RocksDB", NativeLibraryLoader.getInstance()::loadLibrary);
@@ -76,9 +85,10 @@ public final class FileStorageEngine implements StorageEngine, AutoCloseable {
     } catch (IOException e) {
       throw new StorageException("Cannot open dataDirectory=" + dataDirectory + ": " + e, e);
     }
+    this.memory = memory;
     readProbe = new ReadProbe(dataDirectory);
     tuning = new RocksTuning(memoryBudgetBytes / 2);
-    long heapBytes = Math.min(memoryBudgetBytes / 2, Runtime.getRuntime().maxMemory() / 4);
+    long heapBytes = memory.reserveShare(MemoryShare.WRITE_BUFFERS, memoryBudgetBytes / 2);
     bufferBudget = new WriteBufferBudget(heapBytes - heapBytes / 8);
     filterPool =
         new KeyFilter.Pool(
@@ -103,7 +113,8 @@ public final class FileStorageEngine implements StorageEngine, AutoCloseable {
         new SegmentedLog(
             createDirectory(name),
             LOG_SEGMENT_BYTES,
-            Thread.ofPlatform().daemon().name("log-fill")::start);
+            Thread.ofPlatform().daemon().name("log-fill")::start,
+            memory);
     closeActionsByName.put(name, log::close);
     return log;
   }

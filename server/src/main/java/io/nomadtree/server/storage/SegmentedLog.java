@@ -1,6 +1,7 @@
 package io.nomadtree.server.storage;
 
 import io.nomadtree.server.runtime.DurableFiles;
+import io.nomadtree.server.runtime.NodeMemory;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -39,6 +40,7 @@ final class SegmentedLog implements LogStore {
   private static final String SPARE_SUFFIX = ".spare";
   static final String DAMAGED_SUFFIX = ".damaged";
   private static final int POSITION_DIGITS = 19;
+  private static final int HEAP_BYTES_PER_KEY = 128;
 
   /**
    * A spare file is prepared once this fraction of a segment is written, so not for an idle log.
@@ -75,6 +77,7 @@ final class SegmentedLog implements LogStore {
   private final long segmentBytes;
   private final SpareFiles spareFiles;
   private final LogEndMarker endMarker;
+  private final NodeMemory.Charge indexCharge;
 
   /** Oldest first. The committing thread changes it under {@code this}. */
   private final Deque<LogSegment> segments = new ArrayDeque<>();
@@ -94,7 +97,8 @@ final class SegmentedLog implements LogStore {
    * @param segmentBytes the size from which a segment takes no further commit
    * @param fillExecutor prepares spare files, which blocks
    */
-  SegmentedLog(Path directory, long segmentBytes, Executor fillExecutor) {
+  SegmentedLog(Path directory, long segmentBytes, Executor fillExecutor, NodeMemory memory) {
+    indexCharge = memory.new Charge();
     this.directory = directory;
     this.segmentBytes = segmentBytes;
     try {
@@ -257,6 +261,7 @@ final class SegmentedLog implements LogStore {
             addLiveBytes(segment, computeStoredBytes(key, location));
           }
         });
+    indexCharge.setBytes((long) HEAP_BYTES_PER_KEY * locationsByKey.size());
   }
 
   private void addLiveBytes(LogSegment segment, long byteCount) {

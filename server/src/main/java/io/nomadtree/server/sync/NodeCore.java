@@ -45,6 +45,7 @@ import io.nomadtree.server.download.ValueCache;
 import io.nomadtree.server.erasure.ErasureCalls;
 import io.nomadtree.server.erasure.ErasureService;
 import io.nomadtree.server.erasure.NodePurger;
+import io.nomadtree.server.erasure.RedactionCache;
 import io.nomadtree.server.index.IndexQuery;
 import io.nomadtree.server.inspection.Notices;
 import io.nomadtree.server.proto.BackupRequest;
@@ -55,6 +56,8 @@ import io.nomadtree.server.rules.SourceCache;
 import io.nomadtree.server.rules.SourcePreloader;
 import io.nomadtree.server.runtime.Environment;
 import io.nomadtree.server.runtime.MemoryBudget;
+import io.nomadtree.server.runtime.NodeMemory;
+import io.nomadtree.server.runtime.TaskKind;
 import io.nomadtree.server.shard.ChunkCache;
 import io.nomadtree.server.sync.NodeService.FrameSink;
 import io.nomadtree.server.time.ClockExchange;
@@ -101,10 +104,11 @@ public final class NodeCore implements NodeService {
     new ClockExchange(
             nodeId, environment, node.transport(), () -> listClockNodeIds(founderCount), time)
         .start();
+    NodeMemory memory = node.memory();
     long downloadCacheBytes = settings.cacheBytes() / 5;
-    PageCache pages = new PageCache(downloadCacheBytes / 2);
+    PageCache pages = new PageCache(memory, downloadCacheBytes / 2);
     ClusterClock clock = new ClusterClock(router, environment, time);
-    LeasedScans leasedScans = new LeasedScans(router, clock, downloadCacheBytes / 8);
+    LeasedScans leasedScans = new LeasedScans(router, clock, memory, downloadCacheBytes / 8);
     services =
         new ReadServices(
             router,
@@ -113,10 +117,10 @@ public final class NodeCore implements NodeService {
             new ScanBatcher(router),
             leasedScans,
             pages,
-            new ValueCache(downloadCacheBytes / 4),
+            new ValueCache(memory, downloadCacheBytes / 4),
             environment.getCommitPool(),
-            new MemoryBudget("reads", settings.evaluationBytes() / 2));
-    notices = new Notices(nodeId, router, environment, node.transport());
+            new MemoryBudget(memory, TaskKind.READS, settings.evaluationBytes() / 2));
+    notices = new Notices(nodeId, router, environment, node.transport(), memory);
     notices.start();
     archive = settings.archive();
     archiveGate = new ArchiveGate(router, services.clock(), archive);
@@ -128,9 +132,9 @@ public final class NodeCore implements NodeService {
             archiveGate,
             settings.retention().getMaxWatermarkAge(),
             this::findHomeAddress);
-    StepCache steps = new StepCache(downloadCacheBytes / 2, pages);
-    SourceCache sources = new SourceCache(router, environment.getBulkPool());
-    ChunkCache feedChunks = new ChunkCache(settings.cacheBytes() / 128);
+    StepCache steps = new StepCache(memory, downloadCacheBytes / 2, pages);
+    SourceCache sources = new SourceCache(router, environment.getBulkPool(), memory);
+    ChunkCache feedChunks = new ChunkCache(memory, settings.cacheBytes() / 128);
     NodePurger purger =
         new NodePurger(
             nodeId,
@@ -150,23 +154,29 @@ public final class NodeCore implements NodeService {
             time,
             services.clock(),
             notices,
-            new AncestorCache(router, time),
+            new AncestorCache(router, time, memory),
             sources,
             listeners,
-            new EvaluationMemory(settings.evaluationBytes()),
-            new MemoryBudget("reads of shards", settings.evaluationBytes() / 2),
-            new MemoryBudget("uploads to the archive", settings.evaluationBytes() / 2),
+            new EvaluationMemory(memory, settings.evaluationBytes()),
+            new MemoryBudget(memory, TaskKind.SHARD_READS, settings.evaluationBytes() / 2),
+            new MemoryBudget(memory, TaskKind.ARCHIVE_UPLOADS, settings.evaluationBytes() / 2),
             steps,
             new ScanPool(environment.getBulkPool(), environment.getBulkThreadCount()),
             services.values(),
             new TreeCaches(
+                memory,
                 settings.cacheBytes() - downloadCacheBytes,
                 settings.evaluationBytes() / 2,
                 this::countReplicas),
             feedChunks,
             settings.retention(),
             settings.isRestoreTarget(),
-            new ErasureService.Node(router, services.clock(), purger, this::listDataNodeIds),
+            new ErasureService.Node(
+                router,
+                services.clock(),
+                purger,
+                this::listDataNodeIds,
+                new RedactionCache(memory)),
             archive);
     SourcePreloader preloader =
         new SourcePreloader(sources, router, environment, this::resolveCurrentPath);

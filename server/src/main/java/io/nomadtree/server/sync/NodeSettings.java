@@ -6,10 +6,9 @@ import io.nomadtree.server.retention.RetentionPolicy;
 /**
  * The tunable parts of a node's protocol classes.
  *
- * @param cacheBytes the heap for decoded nodes and shared download chunks, for all shards together
- * @param evaluationBytes the heap for usual evaluations, and again for large ones. Reads get half
- *     as much on the node that accepts them, and again on the leaders that answer. So do uploads to
- *     the archive
+ * @param cacheBytes the full size of the caches for decoded nodes and shared download chunks
+ * @param evaluationBytes the most heap that usual evaluations take, and again large ones, while it
+ *     is free. Each other kind of task takes up to half as much
  * @param isRestoreTarget whether the cluster serves nothing until a backup is restored into it
  */
 public record NodeSettings(

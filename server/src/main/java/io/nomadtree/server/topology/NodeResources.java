@@ -4,6 +4,7 @@ import io.nomadtree.protocol.ClusterMap;
 import io.nomadtree.protocol.ClusterNode;
 import io.nomadtree.server.replication.Replication;
 import io.nomadtree.server.runtime.Environment;
+import io.nomadtree.server.runtime.NodeMemory;
 import io.nomadtree.server.runtime.Transport;
 import io.nomadtree.server.storage.StorageEngine;
 import java.util.function.Consumer;
@@ -21,6 +22,7 @@ public record NodeResources(
     ClusterMap foundingMap,
     boolean foundsCluster,
     Environment environment,
+    NodeMemory memory,
     Transport transport,
     StorageEngine storage,
     Replication replication,

@@ -3,6 +3,7 @@ package io.nomadtree.server.tree;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.nomadtree.server.proto.PartitionWrite;
+import io.nomadtree.server.runtime.NodeMemory;
 import io.nomadtree.server.storage.RecordArena;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -30,16 +31,37 @@ final class ChangeTail {
     private final AtomicLong segmentCount = new AtomicLong();
     private final int segmentBytes;
 
-    Memory(long maxBytes) {
+    /** At most the length of {@code segments}. */
+    private volatile int maxSegmentCount;
+
+    Memory(NodeMemory memory, long maxBytes) {
       int size = Integer.highestOneBit(Math.clamp(maxBytes / SEGMENT_COUNT, 512, 4 << 20));
       segmentBytes = size - RecordArena.ARRAY_HEADER_BYTES;
       segments = new AtomicReferenceArray<>(Math.clamp(maxBytes / size, 2, 1 << 20));
+      memory.addCache(maxBytes, limit -> setMaxSegmentCount(limit / size));
+    }
+
+    private void setMaxSegmentCount(long count) {
+      maxSegmentCount = Math.clamp(count, 2, segments.length());
+      long lastNumber = segmentCount.get();
+      for (int age = maxSegmentCount; age < segments.length(); age++) {
+        dropSegment(lastNumber - age);
+      }
+    }
+
+    private void dropSegment(long number) {
+      int index = Math.floorMod(number, segments.length());
+      Segment segment = segments.get(index);
+      if (segment != null && segment.number <= number) {
+        segments.compareAndSet(index, segment, null);
+      }
     }
 
     private Segment addSegment() {
       Segment segment =
           new Segment(segmentCount.incrementAndGet(), ByteBuffer.allocate(segmentBytes));
       segments.set((int) (segment.number % segments.length()), segment);
+      dropSegment(segment.number - maxSegmentCount);
       return segment;
     }
 
@@ -73,7 +95,9 @@ final class ChangeTail {
   private final Memory memory;
   private final ChangeFilter filter;
   private volatile @Nullable AtomicLongArray heads;
-  private Memory.@Nullable Segment segment;
+
+  /** A reference would keep a dropped segment in the heap, for each tree. */
+  private long segmentNumber;
 
   ChangeTail(Memory memory, ChangeFilter filter) {
     this.memory = memory;
@@ -98,21 +122,21 @@ final class ChangeTail {
       slots.set(slot, 0);
       return;
     }
-    if (segment == null
-        || segment.bytes.remaining() < size
-        || memory.findSegment(segment.number) == null) {
-      segment = memory.addSegment();
+    ByteBuffer bytes = memory.findSegment(segmentNumber);
+    if (bytes == null || bytes.remaining() < size) {
+      Memory.Segment segment = memory.addSegment();
+      segmentNumber = segment.number;
+      bytes = segment.bytes;
     }
-    long address = (segment.number << Integer.SIZE) | segment.bytes.position();
-    segment
-        .bytes
+    long address = (segmentNumber << Integer.SIZE) | bytes.position();
+    bytes
         .putLong(slots.get(slot))
         .putLong(filter.getChangeBound(placementKey))
         .putLong(placementKey)
         .putLong(change.getTimestamp())
         .putInt(change.getPartIndex())
         .putInt(write.size());
-    write.copyTo(segment.bytes);
+    write.copyTo(bytes);
     slots.set(slot, address);
   }
 

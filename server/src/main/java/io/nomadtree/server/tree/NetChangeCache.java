@@ -2,6 +2,7 @@ package io.nomadtree.server.tree;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import io.nomadtree.server.runtime.NodeMemory;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link NetChanges} of the busy partitions. Thread-safe. */
@@ -13,7 +14,7 @@ final class NetChangeCache {
   private final Cache<Key, NetChanges> summaries;
   private final long maxSummaryBytes;
 
-  NetChangeCache(long maxBytes) {
+  NetChangeCache(NodeMemory memory, long maxBytes) {
     maxSummaryBytes = Math.min(maxBytes / 2, Integer.MAX_VALUE / 4);
     summaries =
         Caffeine.newBuilder()
@@ -22,6 +23,7 @@ final class NetChangeCache {
             .<Key, NetChanges>weigher(
                 (_, summary) -> FIXED_HEAP_BYTES + (int) summary.getHeapBytes())
             .build();
+    memory.addCache(summaries);
   }
 
   boolean contains(int treeId, long placementKey) {

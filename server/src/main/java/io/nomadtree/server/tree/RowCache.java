@@ -1,5 +1,6 @@
 package io.nomadtree.server.tree;
 
+import io.nomadtree.server.runtime.NodeMemory;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Objects;
@@ -38,12 +39,12 @@ final class RowCache {
     }
   }
 
-  private final long maxBytes;
+  private long maxBytes;
   private final Deque<Entry> entries = new ArrayDeque<>();
   private long byteCount;
 
-  RowCache(long maxBytes) {
-    this.maxBytes = maxBytes;
+  RowCache(NodeMemory memory, long fullBytes) {
+    memory.addCache(fullBytes, this::setMaxBytes);
   }
 
   /** {@code remover} runs after the eviction of {@code entry}, which can happen in this call. */
@@ -73,6 +74,15 @@ final class RowCache {
     int weight = entry.estimateHeapBytes();
     byteCount += weight - entry.weight;
     entry.weight = weight;
+    evictExcess();
+  }
+
+  private synchronized void setMaxBytes(long value) {
+    maxBytes = value;
+    evictExcess();
+  }
+
+  private void evictExcess() {
     for (int sparedCount = 0; byteCount > maxBytes; ) {
       Entry oldest = entries.remove();
       if (oldest.isUsed && oldest.isCached() && sparedCount++ < entries.size()) {

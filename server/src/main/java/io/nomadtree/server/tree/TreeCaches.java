@@ -3,6 +3,9 @@ package io.nomadtree.server.tree;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.nomadtree.server.runtime.MemoryBudget;
+import io.nomadtree.server.runtime.MemoryShare;
+import io.nomadtree.server.runtime.NodeMemory;
+import io.nomadtree.server.runtime.TaskKind;
 import io.nomadtree.server.storage.SortedEntries;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntSupplier;
@@ -18,8 +21,10 @@ public final class TreeCaches {
   private static final int HEAP_BYTES_PER_ENTRY = 160;
   private static final long FULL_SIZE_TABLE_CACHE_BYTES = 64L << 20;
 
-  /** The hash tables of one tree have about 4 MiB at their full size. */
-  private static final long FULL_SIZE_TABLE_CACHE_BYTES_PER_REPLICA = 16L << 20;
+  /** The hash tables of one tree. */
+  private static final long FULL_SIZE_TABLE_BYTES = 4L << 20;
+
+  private static final long FULL_SIZE_TABLE_CACHE_BYTES_PER_REPLICA = 4 * FULL_SIZE_TABLE_BYTES;
 
   private static final int MAX_TABLE_SIZE_SHIFT = 10;
 
@@ -43,12 +48,15 @@ public final class TreeCaches {
   private final Cache<Object, IndexPart> indexParts;
 
   private final long maxBytes;
+  private final long dirtyRowBytes;
+  private final long evictedBytes;
+  private final NodeMemory.Charge tableCharge;
   private final IntSupplier replicaCount;
   private final Cache<Object, SortedEntries.Entry> homeEntries;
   private final AtomicInteger treeCount = new AtomicInteger();
 
   public TreeCaches(long maxBytes) {
-    this(maxBytes, maxBytes, () -> 1);
+    this(NodeMemory.createUnlimited(), maxBytes, maxBytes, () -> 1);
   }
 
   /**
@@ -57,12 +65,14 @@ public final class TreeCaches {
    * @param poolBytes the capacity of each pool of the budgets for tails and for compactions
    * @param replicaCount supplies the number of replicas that the map gives this node
    */
-  public TreeCaches(long maxBytes, long poolBytes, IntSupplier replicaCount) {
-    tailBudget = new MemoryBudget("derived tails", Math.max(MIN_POOL_BYTES, poolBytes));
-    compactionBudget = new MemoryBudget("compactions", Math.max(MIN_POOL_BYTES, poolBytes));
+  public TreeCaches(NodeMemory memory, long maxBytes, long poolBytes, IntSupplier replicaCount) {
+    tailBudget =
+        new MemoryBudget(memory, TaskKind.DERIVED_TAILS, Math.max(MIN_POOL_BYTES, poolBytes));
+    compactionBudget =
+        new MemoryBudget(memory, TaskKind.COMPACTIONS, Math.max(MIN_POOL_BYTES, poolBytes));
     this.maxBytes = maxBytes;
     this.replicaCount = replicaCount;
-    partitions = new RowCache(maxBytes / 20 * 10);
+    partitions = new RowCache(memory, maxBytes / 20 * 10);
     indexParts =
         Caffeine.newBuilder()
             .executor(Runnable::run)
@@ -76,9 +86,17 @@ public final class TreeCaches {
             .<Object, SortedEntries.Entry>weigher(
                 (_, entry) -> HEAP_BYTES_PER_ENTRY + entry.getByteCount())
             .build();
-    netChanges = new NetChangeCache(maxBytes / 20 * 4);
-    changeTail = new ChangeTail.Memory(maxBytes / 20 * 3);
+    memory.addCache(indexParts);
+    memory.addCache(homeEntries);
+    netChanges = new NetChangeCache(memory, maxBytes / 20 * 4);
+    changeTail = new ChangeTail.Memory(memory, maxBytes / 20 * 3);
     limits = TreeLimits.forCache(maxBytes);
+    tableCharge = memory.new Charge();
+    evictedBytes = Math.min(maxBytes / 16, memory.getShareBytes(MemoryShare.DIRTY_PARTITIONS) / 5);
+    long maxRowBytes = Math.max(maxBytes / 16, (maxBytes - SMALL_CACHE_BYTES) / 4);
+    dirtyRowBytes =
+        memory.reserveShare(MemoryShare.DIRTY_PARTITIONS, maxRowBytes + evictedBytes)
+            - evictedBytes;
   }
 
   <T> @Nullable T findIndexPart(Object key, Class<T> type) {
@@ -90,25 +108,30 @@ public final class TreeCaches {
     indexParts.put(key, new IndexPart(value, Math.clamp(heapBytes, 0, 1 << 30)));
   }
 
-  /** A new tree's hash tables are divided by this power of two, so that those of all trees fit. */
-  int getTableSizeShift() {
+  /**
+   * Charges the hash tables of all trees. Those of a new one are divided by the returned power of
+   * two.
+   */
+  int reserveTables() {
+    int count = replicaCount.getAsInt();
     long fullSizeCacheBytes =
-        Math.max(
-            FULL_SIZE_TABLE_CACHE_BYTES,
-            FULL_SIZE_TABLE_CACHE_BYTES_PER_REPLICA * replicaCount.getAsInt());
-    return Math.min(
-        Long.SIZE - Long.numberOfLeadingZeros(fullSizeCacheBytes / (maxBytes + 1)),
-        MAX_TABLE_SIZE_SHIFT);
+        Math.max(FULL_SIZE_TABLE_CACHE_BYTES, FULL_SIZE_TABLE_CACHE_BYTES_PER_REPLICA * count);
+    int shift =
+        Math.min(
+            Long.SIZE - Long.numberOfLeadingZeros(fullSizeCacheBytes / (maxBytes + 1)),
+            MAX_TABLE_SIZE_SHIFT);
+    tableCharge.setBytes(count * (FULL_SIZE_TABLE_BYTES >> shift));
+    return shift;
   }
 
   /** Returns the limit of the rows of one tree's {@link DirtyPartitions}, beside the caches. */
   long getDirtyRowBytesPerTree() {
-    return divideAmongTrees(Math.max(maxBytes / 16, (maxBytes - SMALL_CACHE_BYTES) / 4));
+    return divideAmongTrees(dirtyRowBytes);
   }
 
   /** Returns the limit of the evicted partitions that wait for their heads in one tree. */
   long getEvictedBytesPerTree() {
-    return divideAmongTrees(maxBytes / 16);
+    return divideAmongTrees(evictedBytes);
   }
 
   private long divideAmongTrees(long byteCount) {

@@ -71,7 +71,7 @@ public final class TreeStore {
     needsMigration = layout == null || !layout.getIsConverted();
     batches = new BatchCounter(store);
     dirtyPartitions.load(batches.getStartedNumber(), dirtySince);
-    changeFilter = new ChangeFilter(store, clock, caches.getTableSizeShift());
+    changeFilter = new ChangeFilter(store, clock, caches.reserveTables());
     recentChanges = new RecentChanges(batches.getStartedNumber());
     cache =
         new PartitionCache(

@@ -1,6 +1,7 @@
 package io.nomadtree.server.validation;
 
 import io.nomadtree.server.runtime.LruCache;
+import io.nomadtree.server.runtime.NodeMemory;
 
 /** The limits of a node on what its evaluations load of their chains, and its cache of that. */
 public final class ChainMemory {
@@ -18,15 +19,18 @@ public final class ChainMemory {
 
   final LruCache<Key, PredecessorSummary> summaries;
 
-  ChainMemory(long maxSummaryBytes, long maxOperationBytes, long cacheBytes) {
+  ChainMemory(
+      long maxSummaryBytes, long maxOperationBytes, LruCache<Key, PredecessorSummary> summaries) {
     this.maxSummaryBytes = maxSummaryBytes;
     this.maxOperationBytes = maxOperationBytes;
-    summaries = new LruCache<>(cacheBytes);
+    this.summaries = summaries;
   }
 
   /** {@code evaluationBytes} is the heap for all large evaluations of the node. */
-  public static ChainMemory ofEvaluationBytes(long evaluationBytes) {
+  public static ChainMemory ofEvaluationBytes(NodeMemory memory, long evaluationBytes) {
     return new ChainMemory(
-        Math.max(MIN_SUMMARY_BYTES, evaluationBytes), evaluationBytes / 4, evaluationBytes / 4);
+        Math.max(MIN_SUMMARY_BYTES, evaluationBytes),
+        evaluationBytes / 4,
+        memory.createCache(evaluationBytes / 4));
   }
 }

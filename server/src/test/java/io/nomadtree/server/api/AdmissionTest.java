@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import io.nomadtree.server.api.Admission.Ticket;
 import io.nomadtree.server.auth.Principal;
+import io.nomadtree.server.runtime.NodeMemory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -18,14 +19,19 @@ class AdmissionTest {
   private static final Principal OTHER = new Principal("b", false, List.of(), List.of(), List.of());
   private static final Principal ADMINISTRATOR = Principal.createAdministrator("admin");
 
+  private final List<Ticket> disconnectedTickets = new ArrayList<>();
   private long nowMillis;
   private final Admission admission =
-      new Admission(new ApiLimits(1, 2, 3_600_000, 16, 10, 3, 0, 0), () -> nowMillis);
+      new Admission(
+          new ApiLimits(1, 2, 3_600_000, 16, 10, 3, 0, 0),
+          NodeMemory.createUnlimited(),
+          () -> nowMillis);
 
   @Test
   void smallBuffersStayWithinTheMemoryOfDownloads() {
     ApiLimits limits = new ApiLimits(0, 0, 0, 0, 0, 0, 0, 0);
-    Admission defaultAdmission = new Admission(limits, () -> nowMillis);
+    Admission defaultAdmission =
+        new Admission(limits, NodeMemory.createUnlimited(), () -> nowMillis);
     int bufferBytes = SyncPermits.MAX_UNCOUNTED_BUFFER_BYTES;
     long totalBytes = 0;
     for (int index = 0; index < limits.maxConcurrentSyncs(); index++) {
@@ -34,6 +40,25 @@ class AdmissionTest {
     }
 
     assertThat(totalBytes >> 20).isLessThanOrEqualTo(limits.maxRequestMemoryMegabytes() / 2);
+  }
+
+  @Test
+  void smallHeapLimitsRequestsToTheirShareButAdmitsALargerOneAlone() {
+    NodeMemory memory = new NodeMemory(320 << 20, Runnable::run);
+    Admission small = new Admission(ApiLimits.createDefault(), memory, () -> nowMillis);
+    Ticket large = small.admitRequest(ADMINISTRATOR);
+    Ticket second = small.admitRequest(ADMINISTRATOR);
+    Ticket usual = small.admitRequest(REP);
+
+    large.reserveMemory(100 << 20);
+    assertThatThrownBy(() -> second.reserveMemory(10 << 20)).hasMessageContaining("of 64 MB");
+    second.release();
+    usual.reserveMemory(1 << 20);
+
+    assertThat(memory.getChargedBytes()).isEqualTo(101 << 20);
+    large.release();
+    usual.release();
+    assertThat(memory.getChargedBytes()).isZero();
   }
 
   @Test
@@ -68,19 +93,42 @@ class AdmissionTest {
 
   @Test
   void readersOfAttachmentsHaveAShareForEachSubject() {
-    Admission large = new Admission(ApiLimits.createDefault(), () -> nowMillis);
+    Admission large =
+        new Admission(ApiLimits.createDefault(), NodeMemory.createUnlimited(), () -> nowMillis);
 
     List<Ticket> first = fillAttachmentBuffers(large, "first");
     assertThat(first).hasSize(16);
     for (int index = 0; index < 4; index++) {
       assertThat(fillAttachmentBuffers(large, "rep-" + index)).hasSize(4);
     }
-    assertThat(fillAttachmentBuffers(large, "last")).isEmpty();
+    assertThat(disconnectedTickets).isEmpty();
 
     large.admitRequest(ADMINISTRATOR).reserveReplyMemory(Long.MAX_VALUE);
     assertThat(large.admitRequest(REP).tryReserveBuffer(32 << 20, 0)).isTrue();
     first.forEach(Ticket::release);
     assertThat(fillAttachmentBuffers(large, "last")).hasSize(4);
+  }
+
+  @Test
+  void slowReadersOfFiveSubjectsYieldUntilEachSubjectHasOneAttachmentBuffer() {
+    Admission large =
+        new Admission(ApiLimits.createDefault(), NodeMemory.createUnlimited(), () -> nowMillis);
+    List<List<Ticket>> ticketsBySubject =
+        IntStream.range(0, 5)
+            .mapToObj(index -> fillAttachmentBuffers(large, "slow-" + index))
+            .toList();
+
+    assertThat(fillAttachmentBuffers(large, "sixth")).hasSize(4);
+    assertThat(disconnectedTickets)
+        .isEqualTo(ticketsBySubject.getFirst().subList(12, 16).reversed());
+    for (int index = 6; index < 32; index++) {
+      assertThat(fillAttachmentBuffers(large, "rep-" + index)).isNotEmpty();
+    }
+
+    assertThat(fillAttachmentBuffers(large, "last")).isEmpty();
+    assertThat(ticketsBySubject)
+        .map(List::getFirst)
+        .doesNotContainAnyElementsOf(disconnectedTickets);
   }
 
   @Test
@@ -101,10 +149,10 @@ class AdmissionTest {
         },
         REP.subject(),
         1);
-    stalled.beginAttachmentDownload(REP.subject());
+    stalled.beginAttachmentDownload(REP.subject(), () -> {});
     assertThat(stalled.tryReserveBuffer(4 << 20, 0)).isTrue();
     Ticket other = admission.admitRequest(OTHER);
-    other.beginAttachmentDownload(OTHER.subject());
+    other.beginAttachmentDownload(OTHER.subject(), () -> {});
     assertThat(other.tryReserveBuffer(1 << 20, 0)).isFalse();
 
     nowMillis += 5000;
@@ -114,12 +162,17 @@ class AdmissionTest {
   }
 
   /** Returns the tickets that got a buffer of 4 MiB. */
-  private static List<Ticket> fillAttachmentBuffers(Admission admission, String subject) {
+  private List<Ticket> fillAttachmentBuffers(Admission admission, String subject) {
     List<Ticket> tickets = new ArrayList<>();
     while (true) {
       Ticket ticket =
           admission.admitRequest(new Principal(subject, false, List.of(), List.of(), List.of()));
-      ticket.beginAttachmentDownload(subject);
+      ticket.beginAttachmentDownload(
+          subject,
+          () -> {
+            disconnectedTickets.add(ticket);
+            ticket.release();
+          });
       if (!ticket.tryReserveBuffer(4 << 20, 0)) {
         ticket.release();
         return tickets;
@@ -172,7 +225,8 @@ class AdmissionTest {
 
   @Test
   void runsTheExpensiveRequestsOfOneSubjectFourAtATimeOnAQuietNode() {
-    Admission defaults = new Admission(ApiLimits.createDefault(), () -> nowMillis);
+    Admission defaults =
+        new Admission(ApiLimits.createDefault(), NodeMemory.createUnlimited(), () -> nowMillis);
     List<Ticket> flood = IntStream.range(0, 48).mapToObj(_ -> defaults.admitRequest(REP)).toList();
     assertThat(countStarted(flood)).isEqualTo(4);
 
@@ -208,7 +262,8 @@ class AdmissionTest {
 
   @Test
   void runsTheCheapRequestsOfOneSubjectConcurrently() {
-    Admission defaults = new Admission(ApiLimits.createDefault(), () -> nowMillis);
+    Admission defaults =
+        new Admission(ApiLimits.createDefault(), NodeMemory.createUnlimited(), () -> nowMillis);
     List<Ticket> burst = IntStream.range(0, 48).mapToObj(_ -> defaults.admitRequest(REP)).toList();
 
     for (Ticket ticket : burst.subList(0, 5)) {
@@ -236,7 +291,8 @@ class AdmissionTest {
   }
 
   private Admission createAdmissionWithDevices() {
-    Admission defaults = new Admission(ApiLimits.createDefault(), () -> nowMillis);
+    Admission defaults =
+        new Admission(ApiLimits.createDefault(), NodeMemory.createUnlimited(), () -> nowMillis);
     for (int i = 0; i < 10; i++) {
       defaults
           .admitRequest(new Principal("device-" + i, false, List.of(), List.of(), List.of()))
@@ -251,7 +307,9 @@ class AdmissionTest {
 
   @Test
   void limitsStreamsToThreeQuartersOfConnections() {
-    Admission limited = new Admission(new ApiLimits(0, 0, 0, 0, 0, 0, 0, 4), () -> nowMillis);
+    Admission limited =
+        new Admission(
+            new ApiLimits(0, 0, 0, 0, 0, 0, 0, 4), NodeMemory.createUnlimited(), () -> nowMillis);
     List<Ticket> streams = List.of(1, 2, 3).stream().map(_ -> limited.admitRequest(REP)).toList();
     streams.forEach(Ticket::beginStream);
     Ticket rejected = limited.admitRequest(OTHER);

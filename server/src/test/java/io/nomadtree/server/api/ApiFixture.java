@@ -10,6 +10,7 @@ import io.nomadtree.server.auth.Principal;
 import io.nomadtree.server.auth.TokenIssuer;
 import io.nomadtree.server.auth.TokenVerifier;
 import io.nomadtree.server.node.Ports;
+import io.nomadtree.server.runtime.NodeMemory;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -62,6 +63,7 @@ final class ApiFixture implements AutoCloseable {
                 cors),
             new TokenVerifier(key, null, InstantSource.system()),
             limits,
+            NodeMemory.createUnlimited(),
             idleTimeoutMillis);
     server.listen(address, null);
   }

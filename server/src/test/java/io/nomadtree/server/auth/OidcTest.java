@@ -21,6 +21,7 @@ import com.sun.net.httpserver.HttpServer;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.server.proto.TokenEnding;
 import io.nomadtree.server.proto.TokenEndingList;
+import io.nomadtree.server.runtime.NodeMemory;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
@@ -72,7 +73,8 @@ class OidcTest {
             clusterKey,
             new OidcConfiguration(url, ISSUER, AUDIENCE),
             () -> Instant.now().plus(clusterClockOffset),
-            new EndedTokens(_ -> CompletableFuture.completedFuture(endings.build()), () -> 0));
+            new EndedTokens(_ -> CompletableFuture.completedFuture(endings.build()), () -> 0),
+            NodeMemory.createUnlimited());
   }
 
   @AfterEach

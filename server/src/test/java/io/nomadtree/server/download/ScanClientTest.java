@@ -13,6 +13,8 @@ import io.nomadtree.server.rpc.LocalReplica;
 import io.nomadtree.server.rpc.ShardMap;
 import io.nomadtree.server.rpc.ShardRouter;
 import io.nomadtree.server.runtime.MemoryBudget;
+import io.nomadtree.server.runtime.NodeMemory;
+import io.nomadtree.server.runtime.TaskKind;
 import io.nomadtree.server.simulation.Simulation;
 import io.nomadtree.server.time.ClusterTime;
 import java.util.ArrayList;
@@ -49,11 +51,11 @@ final class ScanClientTest {
                       clock,
                       new TokenSigner(new byte[32]),
                       new ScanBatcher(router),
-                      new LeasedScans(router, clock, 0),
-                      new PageCache(1 << 20),
-                      new ValueCache(0),
+                      new LeasedScans(router, clock, NodeMemory.createUnlimited(), 0),
+                      new PageCache(NodeMemory.createUnlimited(), 1 << 20),
+                      new ValueCache(NodeMemory.createUnlimited(), 0),
                       Runnable::run,
-                      new MemoryBudget("reads", 1 << 20));
+                      new MemoryBudget(NodeMemory.createUnlimited(), TaskKind.READS, 1 << 20));
               client =
                   new ScanClient(
                       services,

@@ -14,6 +14,7 @@ import io.nomadtree.server.proto.PartitionWrite;
 import io.nomadtree.server.proto.ScanRequest;
 import io.nomadtree.server.proto.ScanResponse;
 import io.nomadtree.server.proto.ShardCounters;
+import io.nomadtree.server.runtime.NodeMemory;
 import io.nomadtree.server.shard.LeaderFixture;
 import io.nomadtree.server.simulation.MemoryStore;
 import io.nomadtree.server.storage.KeyValueStore;
@@ -39,7 +40,11 @@ class ScanTest {
 
   private final MemoryStore store = new MemoryStore();
   private final TreeFixture tree = new TreeFixture(store, 1 << 20);
-  private final StepCache cache = new StepCache(1 << 20, new PageCache(1 << 20));
+  private final StepCache cache =
+      new StepCache(
+          NodeMemory.createUnlimited(),
+          1 << 20,
+          new PageCache(NodeMemory.createUnlimited(), 1 << 20));
   private final PartitionLimiter limiter = new PartitionLimiter(2);
   private long clock = 1;
 

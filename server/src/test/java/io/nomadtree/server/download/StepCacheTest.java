@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Scope;
 import io.nomadtree.protocol.Subscription;
+import io.nomadtree.server.runtime.NodeMemory;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -26,7 +27,9 @@ class StepCacheTest {
   }
 
   private static long countRetainedEntries(Scope scope) {
-    StepCache cache = new StepCache(1 << 20, new PageCache(0));
+    StepCache cache =
+        new StepCache(
+            NodeMemory.createUnlimited(), 1 << 20, new PageCache(NodeMemory.createUnlimited(), 0));
     ScanTask task = ScanTask.createFullWalk(NodeId.ROOT, scope);
     List<StepCache.Key> keys =
         LongStream.range(0, KEY_COUNT)

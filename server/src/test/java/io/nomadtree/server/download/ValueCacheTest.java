@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import io.nomadtree.core.Hashes;
 import io.nomadtree.core.Limits;
 import io.nomadtree.protocol.ValuePiece;
+import io.nomadtree.server.runtime.NodeMemory;
 import java.util.Arrays;
 import org.junit.jupiter.api.Test;
 
@@ -14,7 +15,7 @@ class ValueCacheTest {
   private static final ByteString VALUE = ByteString.copyFromUtf8("abcdefgh");
   private static final ByteString DIGEST = Hashes.computeSha256(VALUE);
 
-  private final ValueCache cache = new ValueCache(0);
+  private final ValueCache cache = new ValueCache(NodeMemory.createUnlimited(), 0);
 
   @Test
   void assemblesOverlappingPiecesAndIgnoresLateAndEarlyOnes() {

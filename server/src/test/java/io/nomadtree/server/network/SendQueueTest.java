@@ -6,31 +6,63 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.BytesValue;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.nomadtree.server.runtime.MemoryShare;
+import io.nomadtree.server.runtime.NodeMemory;
 import io.nomadtree.server.runtime.Transport.Channel;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class SendQueueTest {
+  private static final SendQueue.Message MESSAGE =
+      new SendQueue.Message(Channel.RAFT, ByteString.copyFrom(new byte[1 << 20]));
+
+  private final NodeMemory memory = new NodeMemory(2560L << 20, Runnable::run);
+  private final PeerBacklog backlog = new PeerBacklog(memory);
+
   @Test
   void dropsMessagesPastCapacityUntilDrained() throws IOException {
-    SendQueue queue = new SendQueue(1_000);
-    var message = new SendQueue.Message(Channel.RAFT, ByteString.copyFrom(new byte[600]));
+    SendQueue queue = new SendQueue(backlog);
 
-    assertThat(queue.offer(message)).isTrue();
-    assertThat(queue.offer(message)).isTrue();
-    assertThat(queue.offer(message)).isFalse();
+    assertThat(fillQueue(queue)).isEqualTo(64);
     queue.drainTo(ByteBuffer.allocate(2_000));
-    assertThat(queue.offer(message)).isTrue();
+    assertThat(fillQueue(queue)).isEqualTo(1);
+  }
+
+  @Test
+  void slowPeersStayWithinOneShareAndLeaveRoomForTheOthers() {
+    List<SendQueue> queues = Stream.generate(() -> new SendQueue(backlog)).limit(20).toList();
+
+    for (int index = 0; index < 100; index++) {
+      queues.forEach(queue -> queue.offer(MESSAGE));
+    }
+
+    long shareBytes = memory.getShareBytes(MemoryShare.PEER_QUEUES);
+    assertThat(memory.getChargedBytes()).isBetween(shareBytes / 2, shareBytes);
+    SendQueue healthy = new SendQueue(backlog);
+    assertThat(healthy.offer(MESSAGE)).isTrue();
+    healthy.close();
+    queues.forEach(SendQueue::close);
+    queues.forEach(queue -> queue.offer(MESSAGE));
+    assertThat(memory.getChargedBytes()).isZero();
+  }
+
+  private static int fillQueue(SendQueue queue) {
+    int messageCount = 0;
+    while (queue.offer(MESSAGE)) {
+      messageCount++;
+    }
+    return messageCount;
   }
 
   @Test
   void preservesMessagesWhereverTheStreamIsSplit() throws IOException {
     Random random = new Random(1);
-    SendQueue queue = new SendQueue(1 << 20);
+    SendQueue queue = new SendQueue(backlog);
     List<ByteString> sent = new ArrayList<>();
     for (int i = 0; i < 2_000; i++) {
       byte[] content = new byte[random.nextInt(40)];

@@ -8,6 +8,7 @@ import com.google.protobuf.BytesValue;
 import io.netty.buffer.Unpooled;
 import io.nomadtree.server.auth.ClusterKey;
 import io.nomadtree.server.node.Ports;
+import io.nomadtree.server.runtime.NodeMemory;
 import io.nomadtree.server.runtime.SystemEnvironment;
 import io.nomadtree.server.runtime.Transport;
 import io.nomadtree.server.runtime.Transport.Channel;
@@ -338,7 +339,9 @@ class TcpTransportTest {
   }
 
   private TestNode startNode(int nodeId, ClusterKey clusterKey, TlsFiles tls) throws IOException {
-    TcpTransport transport = new TcpTransport(nodeId, addresses, clusterKey, tls, environment);
+    TcpTransport transport =
+        new TcpTransport(
+            nodeId, addresses, clusterKey, tls, environment, NodeMemory.createUnlimited());
     transports.add(transport);
     TestNode node =
         new TestNode(transport, new LinkedBlockingQueue<>(), new LinkedBlockingQueue<>());

@@ -2,6 +2,7 @@ package io.nomadtree.server.replication;
 
 import io.nomadtree.server.replication.proto.GroupConfiguration;
 import io.nomadtree.server.replication.proto.GroupPlacement;
+import io.nomadtree.server.runtime.NodeMemory;
 import io.nomadtree.server.runtime.Scheduler;
 import io.nomadtree.server.simulation.SimulatedNode;
 import io.nomadtree.server.simulation.SimulatedProcess;
@@ -145,7 +146,8 @@ final class MovingGroup {
               process,
               process.getStorage(),
               process.getMarker(),
-              SimulatedCluster.TINY_OPTIONS);
+              SimulatedCluster.TINY_OPTIONS,
+              NodeMemory.createUnlimited());
       process.setShutdownHook(
           () -> {
             isStopping = true;

@@ -1,6 +1,7 @@
 package io.nomadtree.server.replication;
 
 import com.google.protobuf.ByteString;
+import io.nomadtree.server.runtime.NodeMemory;
 import io.nomadtree.server.runtime.SystemEnvironment;
 import io.nomadtree.server.runtime.Transport;
 import io.nomadtree.server.shard.ShardKeys;
@@ -41,7 +42,9 @@ final class RocksCluster implements AutoCloseable {
       this.nodeId = nodeId;
       engine = new FileStorageEngine(getDataDirectory(nodeId), 64 << 20, ShardKeys::isIdKey);
       SharedMemoryMarker marker = SharedMemoryMarker.open(getIdentity(nodeId));
-      var replication = new RaftReplication(nodeId, environment, this, engine, marker, options);
+      var replication =
+          new RaftReplication(
+              nodeId, environment, this, engine, marker, options, NodeMemory.createUnlimited());
       replica =
           new CheckedReplica(
               nodeId,

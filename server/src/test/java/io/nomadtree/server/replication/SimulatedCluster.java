@@ -3,6 +3,7 @@ package io.nomadtree.server.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nomadtree.server.replication.proto.GroupPlacement;
+import io.nomadtree.server.runtime.NodeMemory;
 import io.nomadtree.server.runtime.Transport;
 import io.nomadtree.server.simulation.SimulatedNode;
 import io.nomadtree.server.simulation.SimulatedProcess;
@@ -63,7 +64,8 @@ final class SimulatedCluster {
             transportFactory.apply(process),
             process.getStorage(),
             process.getMarker(),
-            options);
+            options,
+            NodeMemory.createUnlimited());
     process.setShutdownHook(replication::stop);
     List<CheckedReplica> replicas = new ArrayList<>();
     for (int groupId = 1; groupId <= checkers.size(); groupId++) {

@@ -14,6 +14,7 @@ import io.nomadtree.server.proto.PartitionWrite;
 import io.nomadtree.server.proto.ShardRequest;
 import io.nomadtree.server.proto.ShardResponse;
 import io.nomadtree.server.rpc.LocalReplica;
+import io.nomadtree.server.runtime.NodeMemory;
 import io.nomadtree.server.shard.LeaderFixture;
 import io.nomadtree.server.simulation.MemoryStore;
 import io.nomadtree.server.tree.Cell;
@@ -35,7 +36,8 @@ class SourceCacheTest {
   private static final Value SMALL_PHOTO = Values.ofText("x".repeat(500));
   private static final long TIMESTAMP = 1000;
 
-  private final SourcePageCache pages = new SourcePageCache(Runnable::run);
+  private final SourcePageCache pages =
+      new SourcePageCache(Runnable::run, NodeMemory.createUnlimited());
   private final List<ByteString> answeredPages = new ArrayList<>();
   private final List<NodeId> products = new ArrayList<>();
   private LeaderFixture leader;
@@ -69,7 +71,8 @@ class SourceCacheTest {
   @Test
   void answersASecondNodeWithTheSameCompressedPage() {
     loadFirstPage(createCache(30, SMALL_PHOTO));
-    SourceCache second = new SourceCache(leader.router(), Runnable::run);
+    SourceCache second =
+        new SourceCache(leader.router(), Runnable::run, NodeMemory.createUnlimited());
 
     assertThat(loadFirstPage(second)).isNull();
 
@@ -81,7 +84,7 @@ class SourceCacheTest {
   @Test
   void backgroundReadsEnterThePoolOneAtATime() {
     Deque<Runnable> pool = new ArrayDeque<>();
-    SourcePageCache cache = new SourcePageCache(pool::add);
+    SourcePageCache cache = new SourcePageCache(pool::add, NodeMemory.createUnlimited());
     List<Integer> order = new ArrayList<>();
 
     IntStream.range(0, 3).forEach(index -> cache.runInBackground(() -> order.add(index)));
@@ -126,7 +129,8 @@ class SourceCacheTest {
     }
     leader = LeaderFixture.startLeader(store, TIMESTAMP);
     leader.router().addReplica(1, new SourceReplica());
-    return new SourceCache(leader.router(), Runnable::run);
+    return new SourceCache(
+        leader.router(), Runnable::run, new NodeMemory(2560L << 20, Runnable::run));
   }
 
   private final class SourceReplica implements LocalReplica {

@@ -8,7 +8,8 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class MemoryBudgetTest {
-  private final MemoryBudget memory = new MemoryBudget("tasks", 100L << 20);
+  private final MemoryBudget memory =
+      new MemoryBudget(NodeMemory.createUnlimited(), TaskKind.READS, 100L << 20);
   private final List<Integer> startedMegabytes = new ArrayList<>();
 
   @Test

@@ -8,6 +8,7 @@ import io.nomadtree.server.proto.DetailFact;
 import io.nomadtree.server.proto.FactQuery;
 import io.nomadtree.server.proto.PartitionWrite;
 import io.nomadtree.server.proto.SinceQuery;
+import io.nomadtree.server.runtime.NodeMemory;
 import io.nomadtree.server.simulation.MemoryStore;
 import io.nomadtree.server.tree.TreeCaches;
 import io.nomadtree.server.tree.TreeFixture;
@@ -59,7 +60,9 @@ class FactReaderTest {
   }
 
   private DetailFact readDetails(SinceQuery.Builder query) {
-    ShardState state = new ShardState(store, new TreeCaches(1 << 20, 1L << 40, () -> 1));
+    ShardState state =
+        new ShardState(
+            store, new TreeCaches(NodeMemory.createUnlimited(), 1 << 20, 1L << 40, () -> 1));
     return FactReader.read(state, FactQuery.newBuilder().addDetails(query).build(), null)
         .facts()
         .getDetails(0);

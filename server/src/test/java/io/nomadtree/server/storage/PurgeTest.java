@@ -3,6 +3,7 @@ package io.nomadtree.server.storage;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.nomadtree.server.runtime.NodeMemory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -45,7 +46,8 @@ class PurgeTest {
   @Test
   void removesDeletedValuesFromALogAndItsSpareFiles() throws IOException {
     Path logDirectory = Files.createDirectory(directory.resolve("log"));
-    try (SegmentedLog log = new SegmentedLog(logDirectory, 4096, Runnable::run)) {
+    try (SegmentedLog log =
+        new SegmentedLog(logDirectory, 4096, Runnable::run, NodeMemory.createUnlimited())) {
       log.commit(createBatch("kept", "value"));
       for (int index = 0; index < 500; index++) {
         log.commit(createBatch("replaced", SECRET + "x".repeat(100)));
@@ -58,7 +60,8 @@ class PurgeTest {
       assertThat(listFilesWithSecret()).isEmpty();
       log.commit(createBatch("later", "value"));
     }
-    try (SegmentedLog log = new SegmentedLog(logDirectory, 4096, Runnable::run)) {
+    try (SegmentedLog log =
+        new SegmentedLog(logDirectory, 4096, Runnable::run, NodeMemory.createUnlimited())) {
       assertThat(log.hasLostCommits()).isFalse();
       assertThat(log.get(toBytes("kept"))).isEqualTo(toBytes("value"));
       assertThat(log.get(toBytes("replaced"))).isEqualTo(toBytes("new"));

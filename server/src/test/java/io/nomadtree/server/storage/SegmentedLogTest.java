@@ -3,6 +3,7 @@ package io.nomadtree.server.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.nomadtree.server.runtime.NodeMemory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -30,7 +31,7 @@ class SegmentedLogTest {
 
   @BeforeEach
   void openLog() {
-    log = new SegmentedLog(directory, SEGMENT_BYTES, Runnable::run);
+    log = new SegmentedLog(directory, SEGMENT_BYTES, Runnable::run, NodeMemory.createUnlimited());
   }
 
   @AfterEach
@@ -124,7 +125,7 @@ class SegmentedLogTest {
   @Test
   void reportsALossAndKeepsTheSegmentIfIntactRecordsFollowTheDamage() throws IOException {
     log.close();
-    log = new SegmentedLog(directory, 1 << 20, Runnable::run);
+    log = new SegmentedLog(directory, 1 << 20, Runnable::run, NodeMemory.createUnlimited());
     for (int key = 0; key < 4; key++) {
       commitValue(key, 100);
     }

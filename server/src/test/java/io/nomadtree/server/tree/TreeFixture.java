@@ -15,6 +15,7 @@ import io.nomadtree.server.proto.ShardWrites;
 import io.nomadtree.server.proto.StoredWriter;
 import io.nomadtree.server.rpc.ClusterVersion;
 import io.nomadtree.server.runtime.MemoryAccount;
+import io.nomadtree.server.runtime.NodeMemory;
 import io.nomadtree.server.storage.KeyBuilder;
 import io.nomadtree.server.storage.KeySpace;
 import io.nomadtree.server.storage.KeyValueStore;
@@ -66,7 +67,11 @@ public final class TreeFixture {
   }
 
   public void restart() {
-    tree = new TreeStore(store, clock, new TreeCaches(cacheBytes, poolBytes, () -> 1));
+    tree =
+        new TreeStore(
+            store,
+            clock,
+            new TreeCaches(NodeMemory.createUnlimited(), cacheBytes, poolBytes, () -> 1));
     tree.getDirtyPartitions().setListener(() -> {});
   }
 

@@ -17,6 +17,7 @@ import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.VerdictStatus;
 import io.nomadtree.server.proto.StoredChunk;
 import io.nomadtree.server.proto.TransactionLocation;
+import io.nomadtree.server.runtime.LruCache;
 import io.nomadtree.server.shard.Epochs;
 import io.nomadtree.server.shard.ShardKeys;
 import io.nomadtree.server.simulation.MemoryStore;
@@ -38,7 +39,7 @@ class ChainTest {
           .build();
 
   private final MemoryStore store = new MemoryStore();
-  private ChainMemory memory = new ChainMemory(1 << 20, 1 << 20, 1 << 20);
+  private ChainMemory memory = new ChainMemory(1 << 20, 1 << 20, new LruCache<>(1 << 20));
   private long lastNonce;
   private long reservedBytes;
 
@@ -76,7 +77,7 @@ class ChainTest {
 
   @Test
   void keepsTheNewestOperationWithEachOutcomeInQueueOrder() {
-    memory = new ChainMemory(1 << 20, /* maxOperationBytes= */ 0, /* cacheBytes= */ 0);
+    memory = new ChainMemory(1 << 20, /* maxOperationBytes= */ 0, new LruCache<>(0));
     NodeId node = NodeId.ofInserted(TransactionIds.create(HOME_KEY, 2), 0, INSERT.getInsert());
     Operation rename =
         Operation.newBuilder()

@@ -27,6 +27,7 @@ import io.nomadtree.protocol.Value;
 import io.nomadtree.protocol.Verdict;
 import io.nomadtree.protocol.VerdictStatus;
 import io.nomadtree.server.auth.Grants;
+import io.nomadtree.server.runtime.NodeMemory;
 import io.nomadtree.server.shard.CommutingRuns;
 import io.nomadtree.server.shard.Epochs;
 import io.nomadtree.server.simulation.MemoryStore;
@@ -91,7 +92,11 @@ class GuardsTest {
     final Chain chain =
         new Chain(
             new PredecessorLoader(
-                new MemoryStore(), 0, 0, ChainMemory.ofEvaluationBytes(0), _ -> {}),
+                new MemoryStore(),
+                0,
+                0,
+                ChainMemory.ofEvaluationBytes(NodeMemory.createUnlimited(), 0),
+                _ -> {}),
             Epochs.INITIAL);
     final Guards guards = new Guards(tree, tree, chain, allowAll, new CommutingRuns());
     long base = clock;

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 class DeterministicSimulationTest {
   private static final int SEED_COUNT = 450;
   private static final int CONFLICT_SEED_COUNT = 300;
+  private static final int MEMORY_SEED_COUNT = 20;
   private static final int STORM_SEED_COUNT = 20;
   private static final int LEASE_SEED_COUNT = 12;
   private static final int FOLD_SEED_COUNT = 20;
@@ -71,6 +72,12 @@ class DeterministicSimulationTest {
   void keepsEveryPromiseAndRecoversAfterTheFaultsEnd() {
     runWithoutLoggedErrors(SEED_COUNT, Scenario::run);
     totals.assertReached(REQUIRED_EVENTS, SEED_COUNT);
+  }
+
+  @Test
+  void answersCorrectlyWhileTheCachesShrinkAndGrow() {
+    runWithoutLoggedErrors(MEMORY_SEED_COUNT, Scenario::runUnderMemoryPressure);
+    totals.assertReached(List.of("commits", "downloadedNodes"), MEMORY_SEED_COUNT);
   }
 
   @Test

@@ -1,6 +1,7 @@
 package io.nomadtree.simulator.deterministic;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.nomadtree.core.Limits;
 import io.nomadtree.core.NodeId;
@@ -16,12 +17,15 @@ import io.nomadtree.protocol.ReadResponse;
 import io.nomadtree.protocol.SyncRequest;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.TransactionRecord;
+import io.nomadtree.server.download.ReadServices;
+import io.nomadtree.server.proto.FindDetail;
 import io.nomadtree.server.proto.RpcMessage;
 import io.nomadtree.server.proto.ShardRequest;
 import io.nomadtree.server.proto.ShardResponse;
 import io.nomadtree.server.retention.RetentionPolicy;
 import io.nomadtree.server.rpc.BudgetedCalls;
 import io.nomadtree.server.rpc.Futures;
+import io.nomadtree.server.runtime.MemoryAccount;
 import io.nomadtree.server.simulation.MemoryObjectStore;
 import io.nomadtree.server.simulation.SimulatedNode;
 import io.nomadtree.server.simulation.Simulation;
@@ -147,6 +151,63 @@ class MemoryBudgetScriptTest {
   }
 
   @Test
+  void concurrentListingsRepeatTheirFirstRoundAtMostOnce() {
+    int listingCount = 12;
+    uploadTexts(SHARD_COUNT, /* evaluationBytes= */ 200 << 20);
+    var request = FindTransactionsRequest.newBuilder().setMaxRecordCount(10).build();
+    // A call to a local leader is no message, so the leaders must have stopped moving.
+    simulation.runFor(30_000);
+    long callsPerRound = countKeyListings(request, 1);
+
+    assertThat(countKeyListings(request, listingCount))
+        .isBetween(listingCount * callsPerRound + 1, 2 * listingCount * callsPerRound);
+  }
+
+  private long countKeyListings(FindTransactionsRequest request, int listingCount) {
+    return recordCalls(
+            () ->
+                cluster.call(
+                    (_, operator) ->
+                        Futures.collect(
+                            Stream.generate(
+                                    () ->
+                                        cluster
+                                            .findNode(cluster.getUrls().getFirst())
+                                            .findTransactions(operator, request))
+                                .limit(listingCount)
+                                .toList())))
+        .stream()
+        .filter(message -> message.getRequest().getFindDetail() == FindDetail.KEYS)
+        .count();
+  }
+
+  @Test
+  void fanOutSendsNoCallOfARoundThatDoesNotFit() {
+    uploadTexts(0);
+    ShardRequest.Builder find =
+        ShardRequest.newBuilder()
+            .setFind(FindTransactionsRequest.newBuilder().setMaxRecordCount(1));
+    ReadServices reads = cluster.findNode(cluster.getUrls().getFirst()).getReadServices();
+    List<BudgetedCalls.Call> fanOut =
+        reads.router().getShardMap().shards().stream()
+            .map(shard -> new BudgetedCalls.Call(shard, find, BudgetedCalls.USUAL_RESPONSE_BYTES))
+            .toList();
+    MemoryAccount account =
+        new MemoryAccount(byteCount -> assertThat(byteCount).isLessThan(8 << 20));
+    BudgetedCalls calls = new BudgetedCalls(reads.router(), account);
+
+    List<RpcMessage> messages =
+        recordCalls(
+            () -> {
+              assertThatThrownBy(() -> calls.callPrefix(fanOut, 1 << 20))
+                  .isInstanceOf(AssertionError.class);
+              simulation.runFor(100);
+            });
+
+    assertThat(messages).noneMatch(message -> message.getRequest().hasFind());
+  }
+
+  @Test
   void archiveAndBaseBackupHoldFewObjectsAtATime() {
     MemoryObjectStore store = new MemoryObjectStore(simulation);
     store.setDown(true);
@@ -170,8 +231,12 @@ class MemoryBudgetScriptTest {
 
   /** Restarts the nodes with small budgets, and commits on one home shard after the other. */
   private void uploadTexts(int count) {
+    uploadTexts(count, /* evaluationBytes= */ 2 << 20);
+  }
+
+  private void uploadTexts(int count, long evaluationBytes) {
     cluster.awaitSettled();
-    cluster.setEvaluationBytes(2 << 20);
+    cluster.setEvaluationBytes(evaluationBytes);
     simulation.getNodes().forEach(SimulatedNode::kill);
     simulation.getNodes().forEach(SimulatedNode::start);
     cluster.awaitSettled();

@@ -11,6 +11,8 @@ import io.nomadtree.protocol.UpdateDeviceRequest;
 import io.nomadtree.server.auth.Principal;
 import io.nomadtree.server.retention.RetentionPolicy;
 import io.nomadtree.server.rpc.Futures;
+import io.nomadtree.server.runtime.NodeMemory;
+import io.nomadtree.server.runtime.Scheduler;
 import io.nomadtree.server.simulation.FaultInjector;
 import io.nomadtree.server.simulation.MemoryObjectStore;
 import io.nomadtree.server.simulation.SimulatedNode;
@@ -31,6 +33,9 @@ import java.util.Set;
 final class Scenario {
 
   private static final int MAX_DEVICE_COUNT = 8;
+
+  /** The caches of a node have a full size of about 70 MiB, and shrink to a 35th of that. */
+  private static final long PRESSURE_HEAP_BYTES = 32 << 20;
 
   private final Simulation simulation;
   private final Random random;
@@ -75,10 +80,32 @@ final class Scenario {
   }
 
   static RunResult run(long seed) {
+    return new Scenario(seed).runPhases();
+  }
+
+  /** Other charges come and go on each node, so its caches shrink and grow. */
+  static RunResult runUnderMemoryPressure(long seed) {
     Scenario scenario = new Scenario(seed);
-    scenario.populate();
-    scenario.runWithFaults();
-    return scenario.finish();
+    scenario.cluster.setEvaluationBytes(PRESSURE_HEAP_BYTES / 8);
+    scenario.cluster.restartWithMemory(
+        process -> {
+          Scheduler scheduler = process.createScheduler("memory");
+          NodeMemory memory = new NodeMemory(PRESSURE_HEAP_BYTES, scheduler);
+          scenario.varyCharge(scheduler, memory.new Charge());
+          return memory;
+        });
+    return scenario.runPhases();
+  }
+
+  private void varyCharge(Scheduler scheduler, NodeMemory.Charge charge) {
+    charge.setBytes(random.nextBoolean() ? 0 : random.nextLong(2 * PRESSURE_HEAP_BYTES));
+    scheduler.schedule(() -> varyCharge(scheduler, charge), 1 + random.nextInt(200));
+  }
+
+  private RunResult runPhases() {
+    populate();
+    runWithFaults();
+    return finish();
   }
 
   private void populate() {

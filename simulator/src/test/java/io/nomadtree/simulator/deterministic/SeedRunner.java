@@ -27,6 +27,7 @@ public final class SeedRunner {
   private static final Map<String, LongFunction<RunResult>> SCENARIOS =
       Map.ofEntries(
           Map.entry("full", Scenario::run),
+          Map.entry("memory", Scenario::runUnderMemoryPressure),
           Map.entry("storm", StormScenario::run),
           Map.entry("lease", LeaseScenario::run),
           Map.entry("fold", FoldScenario::run),
@@ -59,7 +60,7 @@ public final class SeedRunner {
   public static void main(String[] arguments) throws InterruptedException {
     if (arguments.length != 3 || !SCENARIOS.containsKey(arguments[0])) {
       System.err.println(
-          "usage: run-seeds full|storm|lease|fold|conflict|archive|restore|resend|reorder|rules|orders|erasure|small FIRST_SEED SEED_COUNT");
+          "usage: run-seeds full|memory|storm|lease|fold|conflict|archive|restore|resend|reorder|rules|orders|erasure|small FIRST_SEED SEED_COUNT");
       System.exit(2);
     }
     long firstSeed = Long.parseLong(arguments[1]);

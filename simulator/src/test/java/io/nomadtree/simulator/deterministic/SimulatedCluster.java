@@ -21,6 +21,7 @@ import io.nomadtree.server.replication.ReplicationOptions;
 import io.nomadtree.server.replication.proto.ReplicaMessage;
 import io.nomadtree.server.retention.RetentionPolicy;
 import io.nomadtree.server.rpc.Futures;
+import io.nomadtree.server.runtime.NodeMemory;
 import io.nomadtree.server.runtime.Transport;
 import io.nomadtree.server.simulation.MemoryObjectStore;
 import io.nomadtree.server.simulation.SimulatedNode;
@@ -59,6 +60,7 @@ final class SimulatedCluster {
   private int maxClusterVersion = ClusterVersions.MAX_VERSION;
   private final ClusterMap foundingMap;
   private NodeSettings settings;
+  private Function<SimulatedProcess, NodeMemory> memoryFactory = _ -> NodeMemory.createUnlimited();
   private Function<SimulatedProcess, ArchiveSettings> archive;
   private final ReplicationOptions options;
   private final Set<Integer> brokenNodeIds = new TreeSet<>();
@@ -134,6 +136,7 @@ final class SimulatedCluster {
         programsByNodeId.values().stream()
             .anyMatch(program -> program.core.getTopology().getMap().getVersion() > 0);
     Transport transport = RelayTransport.start(nodeId, process, traffic.wrap(nodeId, process));
+    NodeMemory memory = memoryFactory.apply(process);
     RaftReplication replication =
         new RaftReplication(
             nodeId,
@@ -141,7 +144,8 @@ final class SimulatedCluster {
             new FilteredTransport(process.getNodeId(), transport),
             process.getStorage(),
             process.getMarker(),
-            options);
+            options,
+            memory);
     NodeCore core =
         new NodeCore(
             new NodeResources(
@@ -149,6 +153,7 @@ final class SimulatedCluster {
                 foundingMap,
                 /* foundsCluster= */ !isFounded,
                 process,
+                memory,
                 transport,
                 process.getStorage(),
                 new CountingReplication(replication, coverage),
@@ -175,6 +180,13 @@ final class SimulatedCluster {
     settings =
         new NodeSettings(settings.retention(), settings.cacheBytes(), value)
             .withRestoreTarget(settings.isRestoreTarget());
+  }
+
+  /** Restarts all nodes with the memory that {@code factory} creates for each process. */
+  void restartWithMemory(Function<SimulatedProcess, NodeMemory> factory) {
+    memoryFactory = factory;
+    simulation.getNodes().forEach(SimulatedNode::kill);
+    simulation.getNodes().forEach(SimulatedNode::start);
   }
 
   /** Applies to the processes that start afterwards. */
