@@ -10,6 +10,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class NodeMemoryTest {
   private static final long HEAP_BYTES = 1024L << 20;
@@ -90,6 +91,17 @@ class NodeMemoryTest {
       started.get(index).close();
     }
     assertThat(account.getChargedBytes()).isZero();
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void oversizedTasksOfSeveralKindsStayWithinTheHeap() {
+    for (TaskKind kind : TaskKind.values()) {
+      new MemoryBudget(memory, kind, HEAP_BYTES / 16).new Reservation(Runnable::run)
+          .reserveMemory(HEAP_BYTES / 4, () -> {});
+    }
+
+    assertThat(memory.getChargedBytes()).isLessThan(HEAP_BYTES);
   }
 
   @Test

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import com.google.protobuf.ByteString;
 import io.nomadtree.core.NodeId;
+import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.core.TransactionIds;
 import io.nomadtree.core.codec.Chunks;
 import io.nomadtree.core.codec.TransactionReader;
@@ -25,6 +26,7 @@ import io.nomadtree.server.storage.WriteBatch;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ChainTest {
   private static final long HOME_KEY = 1;
@@ -98,6 +100,14 @@ class ChainTest {
     assertThatThrownBy(beginTransaction()::getEffectiveBase)
         .hasMessageContaining("need more than 1048576 bytes of heap");
     assertThat(reservedBytes).isLessThan(1100 << 10);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = NomadtreeException.class)
+  void searchesAChainWhoseSummariesExceedTheLimit() {
+    addPredecessors(2000, VerdictStatus.COMMITTED, List.of(ADD));
+
+    assertThat(beginTransaction().getView().listOperationsInView(COUNTER)).hasSize(1);
   }
 
   /** Each has its nonce as its timestamp, and its own chunk. */
