@@ -3,6 +3,7 @@ import { expect, onTestFinished, test } from "vitest";
 import { runCommand } from "../../test-support/cluster.js";
 import { MemoryStorage, type Attachment, type Device } from "../src/index.js";
 import { DirectoryStorage } from "../src/node.js";
+import { FaultyLink, replyWithFrames } from "./faulty-link.js";
 import { commitTransaction, createTree, startOwnCluster, syncDevice } from "./fixtures.js";
 import { createDirectory, createSecret, listFilesWithText } from "./store-files.js";
 
@@ -157,6 +158,21 @@ test("an attachment that is lost together with the index is listed as damaged", 
 
   expect(await rep.uploadAttachments(OPTIONS)).toMatchObject({ pendingCount: 1 });
   expect(rep.getPendingAttachments()).toMatchObject([{ isDamaged: true }]);
+});
+
+test("content is pending again, and not released, once the archive can lack it", async () => {
+  const { acme, openRep } = await createTree();
+  const link = new FaultyLink();
+  const rep = await openRep(link);
+  await commitTransaction(rep, (tx) => tx.attach(acme, "photo", PHOTO));
+  await rep.uploadAttachments(OPTIONS);
+  const watermark = BigInt(`0x${rep.getWatermark()}`) + (86_400_000n << 22n);
+  const end = { watermark, epoch: 1, backupHorizon: watermark, attachmentGap: watermark };
+  link.nextFaults.push(replyWithFrames({ kind: { case: "end", value: end } }));
+
+  await syncDevice(rep);
+
+  expect(await rep.uploadAttachments(OPTIONS)).toMatchObject({ storedCount: 1, pendingCount: 0 });
 });
 
 test("an attachment that the server rejects stops no other", async () => {

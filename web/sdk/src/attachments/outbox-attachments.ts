@@ -147,6 +147,15 @@ export class OutboxAttachments {
     await this.store.write(this.#addIndex({}, remaining));
   }
 
+  /** Makes the content pending again that the server has confirmed up to `timestamp`. */
+  async voidConfirmations(timestamp: bigint): Promise<void> {
+    const isVoid = ({ storedAt }: LocalAttachment) => storedAt !== 0n && storedAt <= timestamp;
+    if (this.records.some(isVoid)) {
+      const updated = this.records.map((each) => (isVoid(each) ? { ...each, storedAt: 0n } : each));
+      await this.store.write(this.#addIndex({}, updated));
+    }
+  }
+
   /** Deletes the content that the backups hold, unless its work is unresolved. */
   releaseStored(backupHorizon: bigint | number): Promise<void> {
     return this.deleteRecords(

@@ -306,7 +306,7 @@ export class Outbox {
   }
 
   /** Deletes the covered entries up to `backupHorizon` that are resolved. */
-  async deleteExpired(backupHorizon: bigint): Promise<void> {
+  async deleteExpired(backupHorizon: bigint, attachmentGap: bigint): Promise<void> {
     const { coveredSequence, resendSequence, unresolvedSequences } = this.store.state;
     const isExpired = ({ sequence, verdictMessage }: OutboxEntry) => {
       const timestamp = verdictMessage?.timestamp ?? 0n;
@@ -316,6 +316,7 @@ export class Outbox {
         timestamp <= backupHorizon
       );
     };
+    await this.attachments.voidConfirmations(attachmentGap);
     await this.attachments.releaseStored(backupHorizon);
     const attachingSequences = this.attachments.records.map(({ sequence }) => sequence);
     const keptSequences = new Set([...unresolvedSequences, ...attachingSequences]);

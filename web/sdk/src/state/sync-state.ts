@@ -320,7 +320,7 @@ export class SyncState {
         }),
       );
       // It only frees space, and runs again after the next download.
-      await outbox.deleteExpired(end.backupHorizon).catch(ignoreStoreFailure);
+      await outbox.deleteExpired(end.backupHorizon, end.attachmentGap).catch(ignoreStoreFailure);
       await writeIndexes(store, this.local.replica);
     });
   }

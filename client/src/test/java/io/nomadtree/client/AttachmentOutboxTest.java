@@ -334,6 +334,20 @@ class AttachmentOutboxTest extends DeviceTestBase {
   }
 
   @Test
+  void uploadsAgainWhatAReplacedArchiveCanLack() {
+    commit(attachPhoto());
+    device.uploadAttachments(TIMEOUT);
+    SyncFrame.Builder end = createEndWithHorizon(700, STORED_AT).toBuilder();
+    end.getEndBuilder().setAttachmentGap(STORED_AT);
+    received.reset();
+
+    syncWith(end.build());
+
+    assertThat(device.uploadAttachments(TIMEOUT).storedCount()).isOne();
+    assertThat(received.toByteArray()).isEqualTo(photo);
+  }
+
+  @Test
   void keepsTheContentOfUnresolvedWork() {
     TransactionId id = attachPhoto();
     Attachment attachment = getAttachment();

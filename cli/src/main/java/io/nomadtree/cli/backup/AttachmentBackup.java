@@ -1,6 +1,7 @@
 package io.nomadtree.cli.backup;
 
 import io.nomadtree.core.NomadtreeException;
+import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.server.archive.ArchiveNames;
 import io.nomadtree.server.attachment.AttachmentCopier;
 import io.nomadtree.server.attachment.UploadName;
@@ -15,6 +16,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.Stream;
 import picocli.CommandLine;
 
 /**
@@ -47,7 +49,7 @@ record AttachmentBackup(CommandLine command, boolean acceptsLoss) {
   }
 
   /** Throws if any attachment is damaged. */
-  void verify(ObjectStore source) throws IOException {
+  void verify(ObjectStore source) {
     AttachmentCopier copier = createCopier();
     printCount("Verified", copier.verifyAll(source));
     checkIntact(copier, "; --accept-loss goes on without them");
@@ -57,15 +59,17 @@ record AttachmentBackup(CommandLine command, boolean acceptsLoss) {
    * Call it before anything irreversible. Returns false if it has left the check to {@link
    * #restore}, because no result would stop the restore.
    */
-  boolean verifyUnlessLossIsAccepted(ObjectStore source) throws IOException {
-    if (!acceptsLoss) {
+  boolean verifyUnlessLossIsAccepted(ObjectStore source) {
+    if (!acceptsLoss && hasAttachments(source)) {
+      printLine(
+          "All else is complete. Checking the attachments; --accept-loss does that only once the cluster serves.");
       verify(source);
     }
     return !acceptsLoss;
   }
 
   /** Throws if any attachment is damaged, after it has copied the others. */
-  long copy(ObjectStore source, ClusterConnection cluster) throws IOException {
+  long copy(ObjectStore source, ClusterConnection cluster) {
     AttachmentCopier copier = createCopier();
     long count = copier.copyAll(source, new ClusterObjects(cluster));
     checkIntact(copier, "");
@@ -80,7 +84,7 @@ record AttachmentBackup(CommandLine command, boolean acceptsLoss) {
       int epoch,
       boolean isVerified)
       throws IOException, InterruptedException {
-    if (Awaiter.BLOCKING.await(source.listDirectory(UploadName.DIRECTORY)).isEmpty()) {
+    if (!hasAttachments(source)) {
       return;
     }
     String hint = "'nomadtree attachments copy " + location.location() + "'";
@@ -92,16 +96,14 @@ record AttachmentBackup(CommandLine command, boolean acceptsLoss) {
                   + hint);
     } else if (!isArchiveOf(source, epoch)) {
 
-      command.getOut().println("Copying the attachments. If that is interrupted, run " + hint);
-      command.getOut().flush();
+      printLine("Copying the attachments. If that is interrupted, run " + hint);
       try {
         printCount("Copied", copy(source, cluster));
       } catch (NomadtreeException e) {
         throw new IOException("the cluster serves, but lacks attachments: " + e.getMessage(), e);
       }
     } else if (!isVerified) {
-      command.getOut().println("The cluster serves. Checking the attachments.");
-      command.getOut().flush();
+      printLine("The cluster serves. Checking the attachments.");
       AttachmentCopier copier = createCopier();
       printCount("Verified", copier.verifyAll(source));
       checkIntact(copier, "; the cluster serves without them");
@@ -123,6 +125,16 @@ record AttachmentBackup(CommandLine command, boolean acceptsLoss) {
     return true;
   }
 
+  private static boolean hasAttachments(ObjectStore source) {
+    return Stream.of(UploadName.DIRECTORY, UploadName.RECEIPT_DIRECTORY)
+        .anyMatch(directory -> !Awaiter.BLOCKING.await(source.listDirectory(directory)).isEmpty());
+  }
+
+  private void printLine(String line) {
+    command.getOut().println(line);
+    command.getOut().flush();
+  }
+
   private AttachmentCopier createCopier() {
     return new AttachmentCopier(
         acceptsLoss
@@ -130,9 +142,10 @@ record AttachmentBackup(CommandLine command, boolean acceptsLoss) {
             : damage -> command.getErr().println("warning: " + damage.getMessage()));
   }
 
-  private void checkIntact(AttachmentCopier copier, String hint) throws IOException {
+  private void checkIntact(AttachmentCopier copier, String hint) {
     if (copier.getDamagedCount() > 0 && !acceptsLoss) {
-      throw new IOException("damaged attachments: " + copier.getDamagedCount() + hint);
+      throw new NomadtreeException(
+          ErrorCode.MALFORMED, "damaged attachments: " + copier.getDamagedCount() + hint);
     }
   }
 

@@ -3,6 +3,7 @@ package io.nomadtree.cli.backup;
 import com.google.protobuf.ByteString;
 import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.protocol.ErrorCode;
+import io.nomadtree.server.attachment.UploadName;
 import io.nomadtree.server.objectstore.ObjectStore;
 import io.nomadtree.server.proto.AttachmentObjectRequest;
 import io.nomadtree.server.proto.AttachmentObjectResponse;
@@ -26,7 +27,7 @@ record ClusterObjects(ClusterConnection cluster) implements ObjectStore {
                 response.hasContent() ? Optional.of(response.getContent()) : Optional.empty());
   }
 
-  /** The backup before an upgrade meets nodes that lack the route. */
+  /** The backup before an upgrade meets nodes that lack the route, or that know no receipts. */
   @Override
   public CompletableFuture<List<String>> listDirectory(String directory) {
     return send(AttachmentObjectRequest.newBuilder().setList(directory))
@@ -34,7 +35,9 @@ record ClusterObjects(ClusterConnection cluster) implements ObjectStore {
         .exceptionallyCompose(
             failure ->
                 failure.getCause() instanceof NomadtreeException error
-                        && error.getCode() == ErrorCode.NOT_FOUND
+                        && (error.getCode() == ErrorCode.NOT_FOUND
+                            || (error.getCode() == ErrorCode.MALFORMED
+                                && directory.equals(UploadName.RECEIPT_DIRECTORY)))
                     ? CompletableFuture.completedFuture(List.of())
                     : CompletableFuture.failedFuture(failure));
   }

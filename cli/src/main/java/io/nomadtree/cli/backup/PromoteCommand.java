@@ -6,6 +6,7 @@ import io.nomadtree.server.restore.BackupLoader;
 import io.nomadtree.server.restore.RestorePlan;
 import io.nomadtree.server.shard.Epochs;
 import java.io.IOException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
@@ -22,7 +23,13 @@ public final class PromoteCommand extends StandbyCommandBase {
   void run(ArchiveReader reader, ObjectStoreLocation location, ClusterConnection cluster)
       throws IOException, InterruptedException {
     BackupLoader loader = cluster.createLoader();
-    RestorePlan plan = openStandby(reader, loader).promote(loss.acceptsLoss());
+    AttachmentBackup attachments = new AttachmentBackup(spec.commandLine(), loss.acceptsLoss());
+    AtomicBoolean isVerified = new AtomicBoolean();
+    RestorePlan plan =
+        openStandby(reader, loader)
+            .promote(
+                loss.acceptsLoss(),
+                () -> isVerified.set(attachments.verifyUnlessLossIsAccepted(reader.store())));
     printLine("Loaded the archive up to timestamp " + plan.cut().formatTimestamp());
     Epochs epochs = new TailOptions(spec).finishRestore(loader, reader, plan);
     loss.printLosses(plan.losses());
@@ -30,8 +37,6 @@ public final class PromoteCommand extends StandbyCommandBase {
     printLine(
         "Promoted as epoch %d. Devices resend their later work when they sync."
             .formatted(epochs.getCurrent()));
-    // A promotion must be quick, so the attachments are read only once the cluster serves.
-    new AttachmentBackup(spec.commandLine(), loss.acceptsLoss())
-        .restore(reader.store(), location, cluster, epochs.getCurrent(), /* isVerified= */ false);
+    attachments.restore(reader.store(), location, cluster, epochs.getCurrent(), isVerified.get());
   }
 }

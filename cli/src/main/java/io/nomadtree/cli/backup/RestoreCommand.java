@@ -129,7 +129,7 @@ public final class RestoreCommand implements Callable<Integer> {
         if (!plan.isLatest()) {
           printLine(
               replaysTail
-                  ? "The rules and feed acknowledgements are those of the cut."
+                  ? "The indexes and feed consumers are those of the cut."
                   : "No device holds the rules, imports and JSON transactions since the cut.");
         }
         createAttachmentBackup().restore(store, location, cluster, epochs.getCurrent(), isVerified);

@@ -433,12 +433,13 @@ final class Outbox {
    * Drops the covered entries from memory, and deletes the resolved ones up to {@code
    * backupHorizon}.
    */
-  void releaseCovered(long backupHorizon) {
+  void releaseCovered(long backupHorizon, long attachmentGap) {
     DeviceState state = store.readState();
 
     uncovered.headMap(state.getCoveredSequence(), true).clear();
     // The entry of an attachment that cannot be loaded must stay too.
     boolean hasAllAttachments = attachments.retryLoad() == null;
+    attachments.voidConfirmations(attachmentGap);
     Set<Long> attachingSequences = attachments.releaseStored(backupHorizon, unresolved.keySet());
     if (backupHorizon < oldestTimestamp || !hasAllAttachments) {
       return;

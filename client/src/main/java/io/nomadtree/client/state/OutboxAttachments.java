@@ -177,6 +177,17 @@ final class OutboxAttachments {
     return record.getStoredAt() != 0 && record.getStoredEpoch() == getEpoch();
   }
 
+  /** Makes the content pending again that the server has confirmed up to {@code timestamp}. */
+  void voidConfirmations(long timestamp) {
+    for (String key : new ArrayList<>(recordsByKey.keySet())) {
+      LocalAttachment record = Objects.requireNonNull(recordsByKey.get(key));
+      if (record.getStoredAt() != 0 && record.getStoredAt() <= timestamp) {
+        // Each download repeats the timestamp, so a failed write loses nothing.
+        addRecord(key, record.toBuilder().clearStoredAt().build());
+      }
+    }
+  }
+
   /** Returns the newest epoch that the store knows. An upload learns it before any download. */
   int getEpoch() {
     DeviceState state = store.readState();

@@ -328,7 +328,7 @@ public final class SyncState {
                 : e;
           }
           local.invalidateView();
-          outbox.releaseCovered(end.getBackupHorizon());
+          outbox.releaseCovered(end.getBackupHorizon(), end.getAttachmentGap());
         });
     local.changeListeners.publish(ChangeCause.DOWNLOAD_APPLIED);
   }

@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Nodes whose location is not, or is no longer, the cluster's archive. */
 class ArchiveLocationTest extends RestoreTestBase {
@@ -28,6 +29,23 @@ class ArchiveLocationTest extends RestoreTestBase {
     setArchive(former);
     restartNode(1);
     waitUntil("a complete archive", () -> verifyArchive(former).exitCode() == 0);
+  }
+
+  @Test
+  @ExpectedToFail("the receipts stay in the former location, with the attachments")
+  void reportsTheAttachmentsThatAMoveHasLeftBehind() throws Exception {
+    startCluster(createLayout(1, 1), ClusterOrigin.EMPTY);
+    Path photo = Files.writeString(directory.resolve("photo"), "a photo");
+    CommandResult.runCommand(
+            "attachments", "put", "/", "photo", photo, "--cluster", clusterDirectory)
+        .assertSuccess();
+    Path later = Files.createDirectory(directory.resolve("later"));
+
+    setArchive(later);
+    restartNode(1);
+
+    waitUntil("a base", () -> verifyArchive(later).output().contains("Verified the archive"));
+    verifyArchive(later).assertFailure(1, "attachments");
   }
 
   /** The root's leader would replace a missing header, so the store gets a foreign one. */

@@ -13,9 +13,12 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Attachments through a split, the loss of a node, backups, restores and an erasure. */
 class AttachmentRestoreTest extends RestoreTestBase {
@@ -89,8 +92,10 @@ class AttachmentRestoreTest extends RestoreTestBase {
         .contains("Lost: object attachments/");
   }
 
-  @Test
-  void findsADamagedAttachmentBeforeTheSeal() throws Exception {
+  @ParameterizedTest
+  @CsvSource({"restore, false", "cluster promote, true"})
+  void findsADamagedOrDeletedAttachmentBeforeTheSeal(String command, boolean isDeleted)
+      throws Exception {
     startCluster(createLayout(1, 1), ClusterOrigin.EMPTY);
     runCommand(
         "attachments",
@@ -107,13 +112,21 @@ class AttachmentRestoreTest extends RestoreTestBase {
                     .exitCode()
                 == 0);
     replaceCluster(createLayout(1, 1));
+    Path manifest = listFiles(archive.resolve("attachments")).getFirst();
+    Files.writeString(manifest, "damaged");
+    if (isDeleted) {
+      Files.delete(manifest);
+    }
     List<Path> files = listFiles(archive);
-    Files.writeString(listFiles(archive.resolve("attachments")).getFirst(), "damaged");
+    List<Object> arguments = new ArrayList<>(List.of(command.split(" ", -1)));
+    arguments.addAll(List.of(archive, "--cluster", clusterDirectory));
 
-    assertThat(runRestore(archive).errorOutput()).contains("damaged attachments: 1; --accept-loss");
+    assertThat(CommandResult.runCommand(arguments.toArray()).errorOutput())
+        .contains("damaged attachments: 1; --accept-loss");
 
     assertThat(listFiles(archive)).isEqualTo(files);
-    assertThat(runCommand("restore", archive, "--accept-loss"))
+    arguments.add("--accept-loss");
+    assertThat(CommandResult.runCommand(arguments.toArray()).assertSuccess())
         .contains("Lost: object attachments/");
   }
 

@@ -7,6 +7,7 @@ import static io.nomadtree.integration.office.OfficeTestBase.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.nomadtree.server.archive.ArchiveNames;
 import io.nomadtree.server.archive.ArchiveSettings.GatePolicy;
 import io.nomadtree.server.cluster.ClusterDirectory;
 import io.nomadtree.server.cluster.ClusterOrigin;
@@ -96,6 +97,20 @@ final class ArchiveGateTest {
                 "/v1/erasures/create", "{'node':'/first','reason':'T-1','idempotencyKey':'T-1'}"),
         "UNAVAILABLE",
         "the archive does not hold it yet");
+  }
+
+  /** The root's leader would replace a missing header, so the store gets a foreign one. */
+  @Test
+  void listsNoAttachmentsForABackupFromAnotherStore() throws Exception {
+    startCluster(ClusterOrigin.EMPTY);
+    Path header = directory.resolve("archive").resolve(ArchiveNames.getHeaderName(1));
+    waitUntil(() -> Files.exists(header));
+    Files.writeString(header, "the header of a cluster with another key");
+
+    assertFails(
+        () -> admin.withoutResends().post("/v1/attachments/objects", "{'list':'attachments/'}"),
+        "UNAVAILABLE",
+        "check its mount");
   }
 
   @Test

@@ -225,6 +225,38 @@ class AttachmentTest extends OfficeTestBase {
   }
 
   @Test
+  void keepsContentThatAMergeHasCopiedFromAnErasedDuplicate() throws Exception {
+    admin.commit("{'op':'insert','parent':'~/west','name':'duplicate'}");
+    admin.commit("{'op':'ensure','parent':'~/west/duplicate','name':'contract'}");
+    String duplicate = admin.getId("~/west/duplicate");
+    Device rep = openDevice(west);
+    Saved saved = attach(rep, "~/west/duplicate/contract", PHOTO);
+    assertThat(rep.sync(SYNC_TIMEOUT).isComplete()).isTrue();
+    admin.commit(
+        "{'op':'merge','node':'~/west/duplicate','into':'~/west/acme','withChildren':true}");
+
+    erase("'node':'%s'".formatted(duplicate));
+    syncAndUpload(rep);
+
+    assertThat(download(admin, saved.attachment)).isEqualTo(PHOTO);
+
+    // A restore or a copy writes the same objects again.
+    String name =
+        UploadName.getNodeDirectory(saved.attachment.node())
+            + getDirectory(saved.attachment).toFile().list()[0];
+    String content =
+        admin.post("/v1/attachments/objects", "{'get':'%s'}", name).get("content").asText();
+    Files.delete(ClusterTestBase.getSharedDirectory().resolve("archive").resolve(name));
+    admin.post("/v1/attachments/objects", "{'put':'%s','content':'%s'}", name, content);
+    assertThat(download(admin, saved.attachment)).isEqualTo(PHOTO);
+
+    erase("'node':'~/west/acme'");
+    assertThat(hasStoredObjects(saved.attachment)).isFalse();
+    rep.sync(SYNC_TIMEOUT);
+    assertFails(() -> rep.readAttachment(saved.attachment), "has been erased");
+  }
+
+  @Test
   void erasureRemovesStoredPartialAndLateContentButNoLaterOne() throws Exception {
     Device rep = openDevice(west);
     Device lateRep = openDevice(west);

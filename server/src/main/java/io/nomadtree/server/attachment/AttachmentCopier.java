@@ -7,10 +7,11 @@ import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.server.objectstore.DamagedObjectException;
 import io.nomadtree.server.objectstore.ObjectStore;
-import io.nomadtree.server.proto.AttachmentManifest.Part;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
@@ -43,14 +44,23 @@ public final class AttachmentCopier {
         var _ = tryStep(() -> copyObject(source, target, marker));
       }
     }
+    findLostUploads(source);
     return visitNodeDirectories(
         source,
+        UploadName.DIRECTORY,
         directory -> {
           Set<String> existing = Set.copyOf(await(target.listDirectory(directory)));
           Set<String> copied =
               listManifests(source, directory).stream()
                   .filter(name -> !existing.contains(name.getManifestName()))
-                  .filter(name -> tryStep(() -> copyUpload(source, target, name)))
+                  .filter(
+                      name ->
+                          tryStep(
+                              () ->
+                                  readUpload(
+                                      source,
+                                      name,
+                                      (store, stored) -> store.copyContent(stored, target))))
                   .map(UploadName::getManifestName)
                   .collect(Collectors.toSet());
           // A cluster accepts the objects of an erased attachment, and does not keep them.
@@ -62,12 +72,14 @@ public final class AttachmentCopier {
 
   /** Checks the hash of each attachment, and returns their count. */
   public long verifyAll(ObjectStore source) {
-    AttachmentStore store = new AttachmentStore(source);
+    findLostUploads(source);
     return visitNodeDirectories(
         source,
+        UploadName.DIRECTORY,
         directory ->
             listManifests(source, directory).stream()
-                .filter(name -> tryStep(() -> verifyUpload(store, name)))
+                .filter(
+                    name -> tryStep(() -> readUpload(source, name, AttachmentStore::verifyContent)))
                 .count());
   }
 
@@ -79,20 +91,49 @@ public final class AttachmentCopier {
       if (e.getCode() != ErrorCode.MALFORMED) {
         throw e;
       }
-      damagedCount.incrementAndGet();
-      damageListener.accept(e);
+      reportDamage(e);
       return false;
     }
   }
 
+  /** Reports each confirmed upload whose manifest is missing. */
+  private void findLostUploads(ObjectStore source) {
+    var _ =
+        visitNodeDirectories(
+            source,
+            UploadName.RECEIPT_DIRECTORY,
+            directory -> {
+              List<UploadName> lost = new ArrayList<>(listManifests(source, directory));
+              lost.removeAll(listManifests(source, UploadName.fromReceiptName(directory)));
+              if (!lost.isEmpty()) {
+                // An erasure deletes the receipt first.
+                lost.retainAll(listManifests(source, directory));
+              }
+              lost.forEach(
+                  name ->
+                      reportDamage(
+                          new DamagedObjectException(name.getManifestName(), "is missing")));
+              return lost.size();
+            });
+  }
+
+  private void reportDamage(NomadtreeException damage) {
+    damagedCount.incrementAndGet();
+    damageListener.accept(damage);
+  }
+
   /** Returns false if an erasure has deleted the upload meanwhile. */
-  private static boolean verifyUpload(AttachmentStore store, UploadName name) {
+  private static boolean readUpload(
+      ObjectStore source,
+      UploadName name,
+      BiConsumer<AttachmentStore, AttachmentStore.Stored> reader) {
+    AttachmentStore store = new AttachmentStore(source);
     AttachmentStore.Stored stored = store.findStored(name);
     if (stored == null) {
       return false;
     }
     try {
-      store.verifyContent(stored);
+      reader.accept(store, stored);
       return true;
     } catch (DamagedObjectException e) {
       if (store.findStored(name) == null) {
@@ -100,25 +141,6 @@ public final class AttachmentCopier {
       }
       throw e;
     }
-  }
-
-  /** Returns false if an erasure has deleted the upload meanwhile. */
-  private static boolean copyUpload(ObjectStore source, ObjectStore target, UploadName name) {
-    AttachmentStore store = new AttachmentStore(source);
-    AttachmentStore.Stored stored = store.findStored(name);
-    if (stored == null) {
-      return false;
-    }
-    for (Part part : stored.manifest().getPartsList()) {
-      if (!copyObject(source, target, name.getPartName(part))) {
-        if (store.findStored(name) == null) {
-          return false;
-        }
-        throw new DamagedObjectException(name.getPartName(part), "is missing");
-      }
-    }
-    await(target.putObject(name.getManifestName(), stored.manifest().toByteString()));
-    return true;
   }
 
   private static boolean copyObject(ObjectStore source, ObjectStore target, String name) {
@@ -134,7 +156,7 @@ public final class AttachmentCopier {
         .filter(name -> !name.endsWith("/"))
         .<UploadName>mapMulti(
             (name, uploads) -> {
-              UploadName upload = UploadName.find(name);
+              UploadName upload = UploadName.find(UploadName.fromReceiptName(name));
               if (upload != null) {
                 uploads.accept(upload);
               }
@@ -143,8 +165,9 @@ public final class AttachmentCopier {
   }
 
   /** Returns the sum of the results of {@code visitor}. */
-  private static long visitNodeDirectories(ObjectStore store, ToLongFunction<String> visitor) {
-    return listSubdirectories(store, UploadName.DIRECTORY).stream()
+  private static long visitNodeDirectories(
+      ObjectStore store, String topDirectory, ToLongFunction<String> visitor) {
+    return listSubdirectories(store, topDirectory).stream()
         .filter(group -> !group.equals(UploadName.FAILED_DIRECTORY))
         .flatMap(group -> listSubdirectories(store, group).stream())
         .gather(Gatherers.mapConcurrent(TASK_COUNT, key -> listSubdirectories(store, key)))

@@ -204,23 +204,61 @@ public record AttachmentStore(ObjectStore objects) {
       }
     }
     if (position == offset && offset < end) {
-      throw new DamagedObjectException(stored.name.getManifestName(), "is damaged: it lacks parts");
+      throw createMissingPartsError(stored);
     }
     return ByteString.copyFrom(await(Futures.collect(reads)));
   }
 
   /** Throws a {@link DamagedObjectException} unless the content is whole. */
   void verifyContent(Stored stored) {
-    if (!computeHash(stored).equals(stored.name.sha256())) {
+    checkStoredHash(stored, computeHash(stored));
+  }
+
+  /** Copies the parts, and then the manifest. It throws as {@link #verifyContent} before that. */
+  void copyContent(Stored stored, ObjectStore target) {
+    if (stored.manifest.getPartsCount() == 0) {
+      verifyContent(stored);
+    } else {
+      MessageDigest digest = Hashes.createSha256();
+      int position = 0;
+      for (Part part : stored.manifest.getPartsList()) {
+        if (part.getStart() > position || part.getEnd() <= position) {
+          throw createMissingPartsError(stored);
+        }
+        ByteString content = await(readPart(stored.name, part, part.getStart(), part.getEnd()));
+        content
+            .substring(position - part.getStart())
+            .asReadOnlyByteBufferList()
+            .forEach(digest::update);
+        position = part.getEnd();
+        await(target.putObject(stored.name.getPartName(part), content));
+      }
+      checkStoredHash(stored, Attachment.formatDigest(digest));
+    }
+    await(target.putObject(stored.name.getManifestName(), stored.manifest.toByteString()));
+  }
+
+  private static DamagedObjectException createMissingPartsError(Stored stored) {
+    return new DamagedObjectException(stored.name.getManifestName(), "is damaged: it lacks parts");
+  }
+
+  private static void checkStoredHash(Stored stored, String hash) {
+    if (!hash.equals(stored.name.sha256())) {
       throw new DamagedObjectException(
           stored.name.getManifestName(), "is damaged: its content has another SHA-256");
     }
   }
 
-  /** The manifest is first, so that no reader finds it without its parts. */
+  /** Records that the complete upload {@code name} is about to be confirmed. */
+  public void writeReceipt(UploadName name) {
+    await(objects.putObject(name.getReceiptName(), ByteString.EMPTY));
+  }
+
+  /** No reader finds the receipt without the manifest, or the manifest without its parts. */
   public CompletableFuture<Void> deleteUpload(UploadName name, Executor executor) {
     return objects
-        .deleteObject(name.getManifestName())
+        .deleteObject(name.getReceiptName())
+        .thenCompose(_ -> objects.deleteObject(name.getManifestName()))
         .thenCompose(_ -> ObjectStores.deleteDirectory(objects, name.getPartDirectory(), executor))
         .thenCompose(_ -> objects.deleteObject(name.getMarkerName()));
   }

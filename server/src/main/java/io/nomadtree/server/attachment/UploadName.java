@@ -7,6 +7,7 @@ import io.nomadtree.core.NodeId;
 import io.nomadtree.server.proto.AttachmentManifest.Part;
 import java.nio.charset.StandardCharsets;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * attachments/GROUP/PARTITION/NODE/SHA256-FIELD-TIMESTAMP                   AttachmentManifest
  * attachments/GROUP/PARTITION/NODE/SHA256-FIELD-TIMESTAMP.parts/START-END   content
  * attachments/failed/NODE.SHA256-FIELD-TIMESTAMP                            AttachmentManifest
+ * attachment-receipts/GROUP/PARTITION/NODE/SHA256-FIELD-TIMESTAMP           empty
  * </pre>
  *
  * @param fieldHash stands for the field's name, which can have any character
@@ -30,6 +32,9 @@ public record UploadName(NodeId node, String sha256, String fieldHash, long time
 
   /** Has a marker for each upload of a failed transaction, whose node may never exist. */
   public static final String FAILED_DIRECTORY = DIRECTORY + "failed/";
+
+  /** Has a receipt for each confirmed upload, which tells a lost one from one that never was. */
+  public static final String RECEIPT_DIRECTORY = "attachment-receipts/";
 
   private static final Pattern NAME =
       Pattern.compile(
@@ -66,6 +71,26 @@ public record UploadName(NodeId node, String sha256, String fieldHash, long time
 
   public boolean hasField(String field) {
     return fieldHash.equals(hashField(field));
+  }
+
+  public boolean isUploadOfAny(List<String> attachments) {
+    return attachments.stream().anyMatch(text -> equals(of(Attachment.parse(text), timestamp)));
+  }
+
+  /** Maps a name below {@link #DIRECTORY} to that below {@link #RECEIPT_DIRECTORY}. */
+  public static String toReceiptName(String name) {
+    return RECEIPT_DIRECTORY + name.substring(DIRECTORY.length());
+  }
+
+  /** The inverse of {@link #toReceiptName}. It leaves any other name unchanged. */
+  public static String fromReceiptName(String name) {
+    return name.startsWith(RECEIPT_DIRECTORY)
+        ? DIRECTORY + name.substring(RECEIPT_DIRECTORY.length())
+        : name;
+  }
+
+  String getReceiptName() {
+    return toReceiptName(getManifestName());
   }
 
   public String getManifestName() {

@@ -8,11 +8,14 @@ import io.nomadtree.server.erasure.ErasureArchive;
 import io.nomadtree.server.objectstore.ObjectStore;
 import io.nomadtree.server.proto.ArchiveManifest;
 import io.nomadtree.server.proto.BackupRequest;
+import io.nomadtree.server.proto.BackupUpdate;
 import io.nomadtree.server.proto.BaseBackup;
 import io.nomadtree.server.proto.EpochState;
+import io.nomadtree.server.proto.ShardEntry;
 import io.nomadtree.server.proto.ShardRequest;
 import io.nomadtree.server.proto.ShardResponse;
 import io.nomadtree.server.retention.HorizonPlanner;
+import io.nomadtree.server.rpc.ClusterVersion;
 import io.nomadtree.server.rpc.Futures;
 import io.nomadtree.server.rpc.ShardRouter;
 import io.nomadtree.server.shard.Leadership;
@@ -51,6 +54,7 @@ public final class BaseScheduler implements ErasureArchive {
   private String lastError = "";
   private long retainedFrom;
   private long expiredThrough;
+  private Runnable gapListener = () -> {};
 
   public BaseScheduler(
       Leadership leadership,
@@ -83,6 +87,11 @@ public final class BaseScheduler implements ErasureArchive {
   @Override
   public void expireThrough(long timestamp) {
     expiredThrough = Math.max(expiredThrough, timestamp);
+  }
+
+  @Override
+  public void setGapListener(Runnable listener) {
+    gapListener = listener;
   }
 
   private boolean isExpiring() {
@@ -121,7 +130,9 @@ public final class BaseScheduler implements ErasureArchive {
             .getTasks()
             .monitorRun(
                 "storing a base backup",
-                takeBase(start).thenComposeAsync(_ -> applyRetention(), leadership)),
+                recordAttachmentGap()
+                    .thenComposeAsync(_ -> takeBase(start), leadership)
+                    .thenComposeAsync(_ -> applyRetention(), leadership)),
         leadership,
         _ -> {
           lastError = "";
@@ -216,6 +227,12 @@ public final class BaseScheduler implements ErasureArchive {
     return retryStep(() -> BaseBackups.writeDescriptor(getStore(), directory, base))
         // The base counts once a round has found it in the store.
         .thenCompose(_ -> retryStep(archiver::runRound))
+        .thenComposeAsync(
+            _ ->
+                getCompleteAfter() > base.getStart().getCompleteAfter()
+                    ? recordAttachmentGap()
+                    : CompletableFuture.<Void>completedFuture(null),
+            leadership)
         .thenCompose(
             _ ->
                 client.callFirstShard(
@@ -230,6 +247,31 @@ public final class BaseScheduler implements ErasureArchive {
               EpochState state = reply.response().getEpochState();
               return HorizonPlanner.publishBackups(router, state, 0);
             });
+  }
+
+  /**
+   * A base repairs the log, but not the attachments that the store has lost with it. Devices must
+   * learn that before the base lets them delete their copies.
+   */
+  private CompletableFuture<Void> recordAttachmentGap() {
+    // A restored cluster that begins another archive has confirmed nothing before.
+    boolean isFirstArchive =
+        getCompleteAfter() == leadership.getState().getEpochs().getFirstTimestamp()
+            && leadership.getState().getEpochs().getState().getLastBackup() == 0;
+    if (!archiver.needsBase()
+        || isFirstArchive
+        || !router.getClusterVersion().isActive(ClusterVersion.RELEASE_0_5)) {
+      return CompletableFuture.completedFuture(null);
+    }
+    BackupUpdate.Builder update =
+        BackupUpdate.newBuilder().setAttachmentGap(leadership.issueTimestamp());
+    return leadership
+        .append(ShardEntry.newBuilder().setBackupUpdate(update))
+        .thenRunAsync(gapListener, leadership);
+  }
+
+  private long getCompleteAfter() {
+    return leadership.getState().getArchiveQueue().getState().getCompleteAfter();
   }
 
   private CompletableFuture<Void> applyRetention() {

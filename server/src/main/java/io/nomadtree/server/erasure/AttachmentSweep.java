@@ -6,6 +6,7 @@ import io.nomadtree.server.attachment.AttachmentWork;
 import io.nomadtree.server.attachment.UploadName;
 import io.nomadtree.server.objectstore.ObjectStore;
 import io.nomadtree.server.proto.AttachmentManifest;
+import io.nomadtree.server.proto.ErasureProgress;
 import io.nomadtree.server.proto.StoredErasure;
 import io.nomadtree.server.redaction.Redaction;
 import io.nomadtree.server.rpc.ShardRouter;
@@ -15,6 +16,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,7 +27,7 @@ final class AttachmentSweep {
   private static final CompletableFuture<Void> DONE = CompletableFuture.completedFuture(null);
 
   /** The deletion for {@code erasure}, in the state that it had at the start. */
-  private record Job(StoredErasure erasure, CompletableFuture<Boolean> hasSucceeded) {}
+  private record Job(StoredErasure erasure, long gap, CompletableFuture<Boolean> hasSucceeded) {}
 
   private final Leadership leadership;
   private final ErasureRegistry registry;
@@ -54,11 +56,17 @@ final class AttachmentSweep {
     return !registry.listErasures(this::isPending).isEmpty();
   }
 
+  /** After a gap, the store can be an earlier copy, so even a complete erasure is pending. */
   boolean isPending(StoredErasure erasure) {
+    ErasureProgress progress = erasure.getProgress();
     return archive.findStore() != null
-        && erasure.getProgress().getRewrittenAt() != 0
-        && erasure.getProgress().getCompletedAt() == 0
-        && !erasure.getProgress().getHasDeletedAttachments();
+        && progress.getRewrittenAt() != 0
+        && ((progress.getCompletedAt() == 0 && !progress.getHasDeletedAttachments())
+            || progress.getSweptAttachmentGap() < getGap());
+  }
+
+  private long getGap() {
+    return leadership.getState().getEpochs().getState().getAttachmentGap();
   }
 
   /** Starts or polls a deletion, and records one that has ended. */
@@ -69,7 +77,7 @@ final class AttachmentSweep {
         return DONE;
       }
       job = null;
-      return current.hasSucceeded.resultNow() ? recordDeletion(current.erasure) : DONE;
+      return current.hasSucceeded.resultNow() ? recordDeletion(current.erasure, current.gap) : DONE;
     }
     // An upload notices an erasure only once its shard knows `through`.
     List<StoredErasure> due =
@@ -87,6 +95,7 @@ final class AttachmentSweep {
       job =
           new Job(
               next,
+              getGap(),
               errors.isolate(
                   next,
                   () ->
@@ -96,14 +105,16 @@ final class AttachmentSweep {
     return DONE;
   }
 
-  private CompletableFuture<Void> recordDeletion(StoredErasure started) {
+  private CompletableFuture<Void> recordDeletion(StoredErasure started, long gap) {
     StoredErasure erasure = registry.getErasure(started.getId());
     boolean hasSweptSince =
         erasure.getRevision() != started.getRevision()
             || erasure.getProgress().getIsClosed() != started.getProgress().getIsClosed();
     return hasSweptSince
         ? DONE
-        : registry.updateProgress(erasure, progress -> progress.setHasDeletedAttachments(true));
+        : registry.updateProgress(
+            erasure,
+            progress -> progress.setHasDeletedAttachments(true).setSweptAttachmentGap(gap));
   }
 
   private CompletableFuture<Void> deleteAttachments(AttachmentStore store, Redaction redaction) {
@@ -115,9 +126,7 @@ final class AttachmentSweep {
         .runInOrder(
             redaction.getErasure().getPlacementKeysList(),
             key ->
-                store
-                    .objects()
-                    .listDirectory(UploadName.getPartitionDirectory(key))
+                listWithReceipts(store, UploadName.getPartitionDirectory(key))
                     .thenCompose(
                         names ->
                             registry.runInOrder(
@@ -132,9 +141,7 @@ final class AttachmentSweep {
 
   private CompletableFuture<Void> sweepNode(
       AttachmentStore store, Redaction redaction, String directory) {
-    return store
-        .objects()
-        .listDirectory(directory)
+    return listWithReceipts(store, directory)
         .thenCompose(
             names ->
                 registry.runInOrder(
@@ -146,6 +153,20 @@ final class AttachmentSweep {
                     upload -> store.deleteUpload(upload, leadership)));
   }
 
+  /** Also yields the names that only a receipt has, as after the loss of an upload. */
+  private static CompletableFuture<List<String>> listWithReceipts(
+      AttachmentStore store, String directory) {
+    return store
+        .objects()
+        .listDirectory(directory)
+        .thenCombine(
+            store.objects().listDirectory(UploadName.toReceiptName(directory)),
+            (names, receipts) ->
+                Stream.concat(names.stream(), receipts.stream().map(UploadName::fromReceiptName))
+                    .distinct()
+                    .toList());
+  }
+
   private static boolean isErased(Redaction redaction, UploadName upload) {
     return upload.timestamp() <= redaction.getThrough()
         && !isShared(redaction, upload)
@@ -154,8 +175,7 @@ final class AttachmentSweep {
   }
 
   private static boolean isShared(Redaction redaction, UploadName upload) {
-    return redaction.getErasure().getExclusions().getSharedAttachmentsList().stream()
-        .anyMatch(text -> UploadName.of(Attachment.parse(text), upload.timestamp()).equals(upload));
+    return upload.isUploadOfAny(redaction.getErasure().getExclusions().getSharedAttachmentsList());
   }
 
   /** Failed work can name a node that has never existed, and its retry can write another node. */

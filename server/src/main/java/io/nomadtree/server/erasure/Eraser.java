@@ -82,6 +82,7 @@ final class Eraser {
     sweep = new ClusterSweep(leadership, registry, calls, awaitsRestore);
     errors = new ErasureErrors(leadership);
     attachments = new AttachmentSweep(leadership, registry, node.router(), archive, errors);
+    archive.setGapListener(this::requestPass);
     remover = new Remover(calls, node.clock(), leadership.getEnvironment()::nextRandomLong);
   }
 
@@ -149,6 +150,7 @@ final class Eraser {
     }
     boolean hasWork =
         !uncheckedTimestampsById.isEmpty()
+            || attachments.hasWork()
             || !registry.listErasures(each -> isOpen(each) || isFromOtherEpoch(each)).isEmpty();
     timer = hasWork ? leadership.schedule(this::runPass, delayMillis) : null;
   }

@@ -20,4 +20,7 @@ public interface ErasureArchive {
    * Takes base backups and shortens the retention, until nothing up to {@code timestamp} is left.
    */
   void expireThrough(long timestamp);
+
+  /** {@code listener} runs on the shard's scheduler once the {@code attachment_gap} has risen. */
+  void setGapListener(Runnable listener);
 }

@@ -347,6 +347,14 @@ public final class ErasureService {
                   .setNode(encoded)
                   .setErasureId(erasure.getId())
                   .addAllFields(erasure.getFieldsList())
+                  .addAllSharedAttachments(
+                      query.getIsCommit()
+                          ? registry
+                              .loadRedaction(erasure)
+                              .getErasure()
+                              .getExclusions()
+                              .getSharedAttachmentsList()
+                          : List.of())
                   .build());
         }
       }

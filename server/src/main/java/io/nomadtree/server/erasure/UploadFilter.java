@@ -3,6 +3,7 @@ package io.nomadtree.server.erasure;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.WireFormat;
+import io.nomadtree.core.Attachment;
 import io.nomadtree.core.ErasedOperations;
 import io.nomadtree.core.Resolutions;
 import io.nomadtree.protocol.ErasureNotice;
@@ -248,12 +249,39 @@ record UploadFilter(ErasureRegistry registry, ShardState state, ShardRouter rout
     Transaction transaction = record.getTransaction();
     long base = origins.findOriginBase(transaction).orElse(transaction.getBase());
     return DecidedRedactor.isSubjectTo(redaction, record, base)
-        ? DecidedRedactor.redact(
+        ? keepSharedAttachments(
             redaction,
-            origins,
-            record,
-            origins.createRedactor(redaction, record),
-            record.getIsResolved())
+            transaction,
+            DecidedRedactor.redact(
+                redaction,
+                origins,
+                record,
+                origins.createRedactor(redaction, record),
+                record.getIsResolved()))
         : record;
+  }
+
+  /**
+   * A store deletes the content of a value that its record loses. It can have the only copy of what
+   * a live node outside the erasure refers to.
+   */
+  private static OutboxRecord keepSharedAttachments(
+      Redaction redaction, Transaction original, OutboxRecord redacted) {
+    List<String> shared = redaction.getErasure().getExclusions().getSharedAttachmentsList();
+    OutboxRecord.Builder result = redacted.toBuilder();
+    for (int index = 0; index < original.getOperationsCount(); index++) {
+      Operation operation = original.getOperations(index);
+      Attachment attachment = Attachment.find(operation.getSet().getValue());
+      if (attachment != null
+          && shared.contains(attachment.toString())
+          && !operation.equals(redacted.getTransaction().getOperations(index))) {
+        result
+            .getTransactionBuilder()
+            .setOperations(
+                index,
+                operation.toBuilder().setSet(operation.getSet().toBuilder().clearObservation()));
+      }
+    }
+    return result.build();
   }
 }

@@ -248,6 +248,7 @@ public final class InspectionService {
         .setEpoch(leadership.getState().getEpochs().getCurrent())
         .setClusterId(state.getClusterId())
         .setArchiveId(state.getArchiveId())
+        .setIsOff(!leadership.getState().getArchiveQueue().isEnabled())
         .build();
   }
 

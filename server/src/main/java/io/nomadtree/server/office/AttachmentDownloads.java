@@ -31,6 +31,7 @@ record AttachmentDownloads(AttachmentStore store, IdempotencyKeys keys) {
         return stored;
       }
     }
+    new StoreCheck(cluster.reads().router(), store.objects()).checkForAnyShard();
     throw isReadable
         ? new NomadtreeException(
             ErrorCode.NOT_FOUND,

@@ -216,10 +216,13 @@ public final class AttachmentRoutes {
     cluster.checkAdministrator();
     // As for a backup, a cluster that has stopped answers a probe.
     awaitAnyShard(ShardRequest.newBuilder().setProbe(true));
+    new StoreCheck(reads.router(), services == null ? null : services.store.objects())
+        .checkForAnyShard();
     AttachmentObjectResponse.Builder response = AttachmentObjectResponse.newBuilder();
     if (request.hasPut()) {
       getServices().uploads.restoreObject(cluster, request.getPut(), request.getContent());
-    } else if (request.getList().matches(UploadName.DIRECTORY + "([0-9a-z]+/){0,3}")) {
+    } else if (UploadName.fromReceiptName(request.getList())
+        .matches(UploadName.DIRECTORY + "([0-9a-z]+/){0,3}")) {
       if (services != null) {
         response.addAllNames(await(services.store.objects().listDirectory(request.getList())));
       }

@@ -12,17 +12,14 @@ import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.protocol.UploadAttachmentRequest;
 import io.nomadtree.protocol.UploadAttachmentResponse;
 import io.nomadtree.protocol.UploadAttachmentResponse.Status;
-import io.nomadtree.server.archive.Manifests;
 import io.nomadtree.server.attachment.AttachmentStore;
 import io.nomadtree.server.attachment.AttachmentWork;
 import io.nomadtree.server.attachment.UploadName;
 import io.nomadtree.server.json.Arguments;
-import io.nomadtree.server.objectstore.ObjectStores;
-import io.nomadtree.server.proto.ArchiveIdentity;
 import io.nomadtree.server.proto.AttachmentManifest;
-import io.nomadtree.server.proto.InspectionRequest;
+import io.nomadtree.server.proto.ErasureMark;
 import io.nomadtree.server.rpc.ClusterVersion;
-import io.nomadtree.server.rpc.Futures;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalInt;
 
@@ -65,39 +62,29 @@ final class AttachmentUploads {
     if (work.isUndecided()) {
       return createReply(Status.DEFERRED).build();
     }
-    if (!work.usesValue() || isErased(upload)) {
+    if (!(work.usesValue() || (work.isErased() && isShared(cluster, name, work)))
+        || isErased(upload)) {
       return createReply(Status.UNUSED).build();
     }
     checkStore(upload);
     UploadAttachmentResponse.Builder reply =
         storeContent(upload, request.getOffset(), request.getContent());
     if (reply.getStatus() == Status.STORED) {
+      writeReceipt(cluster, name);
       checkStore(upload);
     }
     return (deleteIfErased(upload) ? createReply(Status.UNUSED) : reply).build();
   }
 
-  /**
-   * Throws unless the store is the archive of the transaction's home shard. A node that has never
-   * had the archive's mount, or that has another location, writes elsewhere without an error.
-   */
   private void checkStore(Upload upload) {
-    if (!upload.cluster.getClusterVersion().isActive(ClusterVersion.RELEASE_0_5)) {
-      return;
-    }
-    ArchiveIdentity expected =
-        upload
-            .cluster
-            .getCalls()
-            .callOwner(
-                upload.transaction.getHomeKey(),
-                InspectionRequest.newBuilder().setArchiveIdentity(true))
-            .getArchiveIdentity();
-    if (await(ObjectStores.ignoreDamage(Manifests.readHeader(store.objects(), expected.getEpoch())))
-        .filter(header -> header.getArchiveId() == expected.getArchiveId())
-        .isEmpty()) {
-      throw Futures.createUnavailable(
-          "the cluster does not archive to this node's archive.location; check its mount");
+    new StoreCheck(upload.cluster.reads().router(), store.objects())
+        .checkForKey(upload.transaction.getHomeKey());
+  }
+
+  /** An erasure of release 0.4.0 would leave the receipt, and each restore would report a loss. */
+  private void writeReceipt(ClusterAccess cluster, UploadName name) {
+    if (cluster.getClusterVersion().isActive(ClusterVersion.RELEASE_0_5)) {
+      store.writeReceipt(name);
     }
   }
 
@@ -116,6 +103,9 @@ final class AttachmentUploads {
             ? AttachmentStore.parseManifest(objectName, content)
             : null;
     await(store.objects().putObject(objectName, content));
+    if (manifest != null) {
+      writeReceipt(cluster, name);
+    }
     if (isErased(cluster, name, nodes, name.timestamp())
         || (manifest != null && isErasedWork(cluster, name, manifest))) {
       await(store.deleteUpload(name, cluster.runtime().executor()));
@@ -128,7 +118,7 @@ final class AttachmentUploads {
     Attachment attachment = Attachment.parse(manifest.getAttachment());
     AttachmentWork work =
         await(AttachmentWork.load(cluster.reads().router(), manifest.getTransaction(), attachment));
-    return work.isErased()
+    return (work.isErased() && !isShared(cluster, name, work))
         || isErased(cluster, name, work.listRedirectTargets(), work.last().getTimestamp());
   }
 
@@ -189,11 +179,26 @@ final class AttachmentUploads {
 
   private static boolean isErased(
       ClusterAccess cluster, UploadName name, List<NodeId> nodes, long timestamp) {
+    return listMarks(cluster, name, nodes, timestamp).stream()
+        .anyMatch(mark -> !name.isUploadOfAny(mark.getSharedAttachmentsList()));
+  }
+
+  /** Returns whether an erasure has left the content to a live copy of the value. */
+  private static boolean isShared(ClusterAccess cluster, UploadName name, AttachmentWork work) {
+    List<NodeId> nodes = new ArrayList<>(work.listRedirectTargets());
+    nodes.add(name.node());
+    return listMarks(cluster, name, nodes, name.timestamp()).stream()
+        .anyMatch(mark -> name.isUploadOfAny(mark.getSharedAttachmentsList()));
+  }
+
+  private static List<ErasureMark> listMarks(
+      ClusterAccess cluster, UploadName name, List<NodeId> nodes, long timestamp) {
     return await(ErasureRequests.createCalls(cluster).readMarksOfCommit(nodes, timestamp)).stream()
-        .anyMatch(
+        .filter(
             mark ->
                 mark.getFieldsCount() == 0
-                    || mark.getFieldsList().stream().anyMatch(name::hasField));
+                    || mark.getFieldsList().stream().anyMatch(name::hasField))
+        .toList();
   }
 
   private static void checkRange(Attachment attachment, long offset, int byteCount) {

@@ -138,7 +138,8 @@ public final class BackupLoader {
     if (!awaitsRestore(shards)) {
       throw createError(
           "the cluster awaits no restore: its restore or promotion has finished, or it was not"
-              + " created with --for-restore");
+              + " created with --for-restore; if it has another archive than the source, run"
+              + " 'nomadtree attachments copy SOURCE'");
     }
     return findBegunShard(shards).map(BackupLoader::getEpochs);
   }

@@ -108,8 +108,10 @@ public final class Standby {
   /**
    * Checks all that the promotion needs, seals the archive, and loads the rest. The result
    * continues as after {@link ArchiveRestore#loadCut}.
+   *
+   * @param lastCheck can throw. It runs before the seal, unless an earlier run has passed it
    */
-  public RestorePlan promote(boolean acceptsLoss) {
+  public RestorePlan promote(boolean acceptsLoss, Runnable lastCheck) {
     seals.findSuccessor(followedEpoch).ifPresent(this::checkSuccessor);
     seals.findSuccessor(epoch).ifPresent(this::checkSuccessor);
     if (!step.getIsLast()) {
@@ -118,6 +120,7 @@ public final class Standby {
       RestorePlan checked = createPlan(unsealed, acceptsLoss);
       loader.requireFinalizedUpgrade(unsealed.getClusterVersion(), checked);
       loader.requireAccess(checked);
+      lastCheck.run();
       checkSuccessor(seals.sealEpoch(followedEpoch, epoch));
     }
     RestorePlanner planner = openPlanner();

@@ -134,6 +134,7 @@ public final class HorizonPlanner {
     BackupUpdate.Builder update =
         BackupUpdate.newBuilder()
             .setLastBackup(rootState.getLastBackup())
+            .setAttachmentGap(rootState.getAttachmentGap())
             .setBackupHorizon(Math.max(rootState.getBackupHorizon(), expiredTimestamp));
     return router
         .callAll(ShardRequest.newBuilder().setBackup(BackupRequest.newBuilder().setUpdate(update)))

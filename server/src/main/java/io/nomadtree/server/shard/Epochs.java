@@ -67,6 +67,7 @@ public final class Epochs {
     return state.toBuilder()
         .setLastBackup(Math.max(state.getLastBackup(), update.getLastBackup()))
         .setBackupHorizon(Math.max(state.getBackupHorizon(), update.getBackupHorizon()))
+        .setAttachmentGap(Math.max(state.getAttachmentGap(), update.getAttachmentGap()))
         .build();
   }
 
@@ -181,7 +182,8 @@ public final class Epochs {
     return SyncEnd.newBuilder()
         .setEpoch(getCurrent())
         .addAllEpochOrigins(state.getOriginsList())
-        .setBackupHorizon(state.getBackupHorizon());
+        .setBackupHorizon(state.getBackupHorizon())
+        .setAttachmentGap(state.getAttachmentGap());
   }
 
   private String formatMismatch(String subject, int epoch) {

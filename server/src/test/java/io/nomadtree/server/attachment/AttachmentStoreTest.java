@@ -10,7 +10,9 @@ import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.server.objectstore.DirectoryObjectStore;
 import java.nio.file.Path;
 import java.security.MessageDigest;
+import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -25,6 +27,9 @@ class AttachmentStoreTest {
 
   private final Attachment attachment = createAttachment();
   private final UploadName name = UploadName.of(attachment, 100);
+  private final List<String> damages = new CopyOnWriteArrayList<>();
+  private final AttachmentCopier copier =
+      new AttachmentCopier(damage -> damages.add(String.valueOf(damage.getMessage())));
   private AttachmentStore store;
 
   @BeforeEach
@@ -63,6 +68,50 @@ class AttachmentStoreTest {
 
     assertThat(completeUpload()).isEqualTo(CONTENT.size());
     assertThat(readContent()).isEqualTo(CONTENT);
+  }
+
+  @Test
+  void reportsAConfirmedUploadWhoseManifestIsMissingUntilItIsErased(@TempDir Path target) {
+    store.storeWhole(name, attachment, TRANSACTION, CONTENT);
+    store.writeReceipt(name);
+    store.objects().deleteObject(name.getManifestName()).join();
+
+    copier.verifyAll(store.objects());
+    copyTo(target);
+
+    assertThat(damages).hasSize(2).allMatch(damage -> damage.contains("is missing"));
+    store.deleteUpload(name, Runnable::run).join();
+    assertThat(store.objects().listDirectory("").join()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void copiesNoContentThatHasLostItsHash(boolean hasParts, @TempDir Path target) {
+    String objectName = name.getManifestName();
+    if (hasParts) {
+      store.storeParts(name, 0, CONTENT.substring(0, 6));
+      store.storeParts(name, 4, CONTENT.substring(4));
+      completeUpload();
+      objectName = store.objects().listDirectory(name.getPartDirectory()).join().getLast();
+    } else {
+      store.storeWhole(name, attachment, TRANSACTION, CONTENT);
+    }
+    ByteString intact = store.objects().getObject(objectName).join().orElseThrow();
+    ByteString damaged =
+        intact.substring(0, intact.size() - 1).concat(ByteString.copyFromUtf8("x"));
+    store.objects().putObject(objectName, damaged).join();
+
+    assertThat(copyTo(target)).isZero();
+
+    assertThat(damages).singleElement().asString().contains("another SHA-256");
+    store.objects().putObject(objectName, intact).join();
+    assertThat(copyTo(target)).isOne();
+  }
+
+  private long copyTo(Path directory) {
+    try (DirectoryObjectStore target = new DirectoryObjectStore(directory)) {
+      return copier.copyAll(store.objects(), target);
+    }
   }
 
   private int completeUpload() {

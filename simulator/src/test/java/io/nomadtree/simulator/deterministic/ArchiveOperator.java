@@ -1,5 +1,6 @@
 package io.nomadtree.simulator.deterministic;
 
+import com.google.protobuf.ByteString;
 import io.nomadtree.protocol.EpochOrigin;
 import io.nomadtree.server.backup.BackupClient;
 import io.nomadtree.server.proto.BackupRequest;
@@ -18,6 +19,7 @@ import io.nomadtree.server.simulation.Simulation;
 import io.nomadtree.server.sync.NodeCore;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -52,14 +54,26 @@ final class ArchiveOperator {
     this.simulation = simulation;
     this.cluster = cluster;
     this.endFaults = endFaults;
-    awaiter =
-        future -> simulation.runUntil("a step of the restore", STEP_TIMEOUT_MILLIS, future::isDone);
+    awaiter = createAwaiter(simulation);
     reader = new ArchiveReader(store.connect(), awaiter, 4, warnings::add);
     pageBytes = 1024 << simulation.getRandom().nextInt(8);
   }
 
   ArchiveOperator(Simulation simulation, SimulatedCluster cluster, MemoryObjectStore store) {
     this(simulation, cluster, store, () -> {});
+  }
+
+  /** Returns a reader of a copy of {@code objects}, which needs no cluster. */
+  static ArchiveReader createReader(Map<String, ByteString> objects) {
+    Simulation simulation = new Simulation(1);
+    MemoryObjectStore store = new MemoryObjectStore(simulation);
+    store.getObjects().putAll(objects);
+    return new ArchiveReader(store.connect(), createAwaiter(simulation), 4, _ -> {});
+  }
+
+  private static Awaiter createAwaiter(Simulation simulation) {
+    return future ->
+        simulation.runUntil("a step of the restore", STEP_TIMEOUT_MILLIS, future::isDone);
   }
 
   ArchiveReader getReader() {
@@ -105,7 +119,7 @@ final class ArchiveOperator {
     BackupLoader loader = createLoader();
     RestorePlan plan =
         Standby.open(reader, loader, pageBytes, simulation.getRandom())
-            .promote(/* acceptsLoss= */ false);
+            .promote(/* acceptsLoss= */ false, () -> {});
     return loader
         .finishRestore(plan.base().getHorizon(), plan.lostCeiling())
         .getState()

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.ByteString;
 import io.nomadtree.client.Bounds;
 import io.nomadtree.client.Fallback;
+import io.nomadtree.core.Attachment;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Placement;
 import io.nomadtree.core.Resolutions;
@@ -14,12 +15,15 @@ import io.nomadtree.protocol.EpochOrigin;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.protocol.VerdictStatus;
+import io.nomadtree.server.archive.ArchiveSettings;
+import io.nomadtree.server.attachment.UploadName;
 import io.nomadtree.server.proto.EpochState;
 import io.nomadtree.server.proto.ErasureDocument;
 import io.nomadtree.server.proto.StoredErasure;
 import io.nomadtree.server.restore.BackupLoader;
 import io.nomadtree.server.restore.Cut;
 import io.nomadtree.server.simulation.MemoryObjectStore;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -61,6 +65,26 @@ class ErasureRestoreScriptTest extends ErasureTestBase {
     target.restore(Cut.Target.ofTimestamp(cut));
 
     assertThat(target.reader.readTree(WHOLE_TREE).toString()).doesNotContain(PHONE);
+  }
+
+  @Test
+  void deletesAnErasedAttachmentThatReturnsWithAnEarlierCopyOfTheStore() {
+    UploadName upload =
+        UploadName.of(
+            new Attachment("0".repeat(64), 1, customer, "phone"),
+            commitAndArchive(office).getTimestamp());
+    store.getObjects().put(upload.getManifestName(), ByteString.EMPTY);
+    Map<String, ByteString> copy = Map.copyOf(store.getObjects());
+    operator.awaitRewrite(operator.erase(customer, "phone"));
+    commitAndArchive(office);
+    // The copy then lacks a base that is newer than all entries.
+    configureBases(Duration.ofSeconds(30), ArchiveSettings.DEFAULT_RETENTION);
+    simulation.runFor(120_000);
+    assertThat(listObjects("attachments/.*")).isEmpty();
+
+    replaceObjects(store, copy);
+
+    simulation.runUntil("the deletion", 120_000, () -> listObjects("attachments/.*").isEmpty());
   }
 
   @Test

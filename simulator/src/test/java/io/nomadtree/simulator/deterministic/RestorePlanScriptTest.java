@@ -185,7 +185,7 @@ final class RestorePlanScriptTest extends ArchiveRestoreTestBase {
                         loader,
                         ArchiveRestore.DEFAULT_PAGE_BYTES,
                         target.simulation.getRandom())
-                    .promote(/* acceptsLoss= */ false);
+                    .promote(/* acceptsLoss= */ false, () -> {});
               } else {
                 createRestore(target, loader).planRestore(target.simulation.getRandom());
               }
