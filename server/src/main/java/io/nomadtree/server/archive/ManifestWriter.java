@@ -5,6 +5,7 @@ import io.nomadtree.server.objectstore.DamagedObjectException;
 import io.nomadtree.server.objectstore.ObjectStore;
 import io.nomadtree.server.objectstore.ObjectStores;
 import io.nomadtree.server.proto.ArchiveHeader;
+import io.nomadtree.server.proto.ArchiveIdentity;
 import io.nomadtree.server.proto.ArchiveManifest;
 import io.nomadtree.server.proto.ArchiveResponse;
 import io.nomadtree.server.proto.ArchiveState;
@@ -27,15 +28,22 @@ final class ManifestWriter {
   private final Leadership leadership;
   private final ObjectStore store;
   private final String location;
+  private final ArchivePeers peers;
+
+  /** The archive that the other nodes know as the cluster's, or 0 if it has had none. */
+  private long announcedArchiveId;
+
   private ArchiveHeader header = ArchiveHeader.getDefaultInstance();
   private ArchiveManifest lastManifest = ArchiveManifest.getDefaultInstance();
   private long lastNumber;
   private SegmentVerifier verifier;
 
-  ManifestWriter(Leadership leadership, ObjectStore store, String location) {
+  ManifestWriter(Leadership leadership, ObjectStore store, String location, ArchivePeers peers) {
     this.leadership = leadership;
     this.store = store;
     this.location = location;
+    this.peers = peers;
+    announcedArchiveId = getState().getArchiveId();
     verifier = new SegmentVerifier(store, header.getEpoch());
   }
 
@@ -65,23 +73,45 @@ final class ManifestWriter {
         .thenAcceptAsync(this::acceptHeader, leadership)
         .thenCompose(_ -> Manifests.findLast(store, getEpochs().getCurrent()))
         .thenAcceptAsync(this::acceptLast, leadership)
-        .thenComposeAsync(_ -> checkPredecessor(), leadership);
+        .thenComposeAsync(_ -> announceArchive(), leadership)
+        .thenComposeAsync(_ -> checkLastRound(), leadership);
+  }
+
+  /** A node that is replaced instead of restarted is the last that can mark the former location. */
+  private CompletableFuture<Void> announceArchive() {
+    ArchiveIdentity identity =
+        ArchiveIdentity.newBuilder()
+            .setEpoch(header.getEpoch())
+            .setClusterId(header.getClusterId())
+            .setArchiveId(header.getArchiveId())
+            .build();
+    CompletableFuture<?> announced =
+        announcedArchiveId == 0 || announcedArchiveId == header.getArchiveId()
+            ? CompletableFuture.completedFuture(null)
+            : peers.announceArchive(identity);
+    return announced.thenRunAsync(() -> announcedArchiveId = identity.getArchiveId(), leadership);
   }
 
   /**
-   * A manifest without its predecessor was written while the store was being replaced, so the
-   * segments that it covers can be in the other store.
+   * The writer of the last manifest can have ended before its checks. If the manifest lacks its
+   * predecessor or its segments, it was written while the store was being replaced.
    */
-  private CompletableFuture<Void> checkPredecessor() {
-    if (lastNumber <= 1) {
-      return CompletableFuture.completedFuture(null);
-    }
-    return store
-        .getObject(ArchiveNames.getManifestName(header.getEpoch(), lastNumber - 1))
+  private CompletableFuture<Void> checkLastRound() {
+    ArchiveManifest last = lastManifest;
+    CompletableFuture<Optional<ArchiveManifest>> predecessor =
+        last.getNumber() <= 1
+            ? CompletableFuture.completedFuture(Optional.of(ArchiveManifest.getDefaultInstance()))
+            : ObjectStores.ignoreDamage(
+                Manifests.read(store, header.getEpoch(), last.getNumber() - 1));
+    SegmentVerifier segments = verifier;
+    return predecessor
+        .thenCompose(
+            found ->
+                found
+                    .map(previous -> segments.verifyRound(previous, last))
+                    .orElseGet(() -> CompletableFuture.completedFuture(false)))
         .thenComposeAsync(
-            predecessor ->
-                raiseCompleteAfter(predecessor.isEmpty() ? lastManifest.getTimestamp() : 0),
-            leadership);
+            isWhole -> raiseCompleteAfter(isWhole ? 0 : last.getTimestamp()), leadership);
   }
 
   /** Yields whether the store was neither emptied nor replaced, not even with an earlier copy. */
@@ -93,7 +123,7 @@ final class ManifestWriter {
   }
 
   /** See {@link SegmentVerifier#verifyShard}. */
-  CompletableFuture<Long> verifyShard(ArchiveResponse fenced, long coveredPosition) {
+  CompletableFuture<ArchiveResponse> verifyShard(ArchiveResponse fenced, long coveredPosition) {
     return verifier.verifyShard(fenced, coveredPosition);
   }
 
@@ -107,9 +137,11 @@ final class ManifestWriter {
 
   /**
    * Yields false if the next number is taken, or the store was replaced. Then {@link #connect} has
-   * to follow. Only a check after the write shows which store has received it.
+   * to follow. Only a check after the write shows which store has received it, and that it has the
+   * segments of {@code shards}.
    */
-  CompletableFuture<Boolean> appendManifest(ArchiveManifest.Builder round) {
+  CompletableFuture<Boolean> appendManifest(
+      ArchiveManifest.Builder round, List<ArchiveResponse> shards) {
     TokenEndingList access = leadership.getState().getTokenEndings().getList(/* knownDigest= */ 0);
     ArchiveManifest manifest =
         round
@@ -125,7 +157,11 @@ final class ManifestWriter {
                 store.putObjectIfAbsent(
                     ArchiveFormat.getName(manifest), ArchiveFormat.encodeManifest(manifest)))
         .thenComposeAsync(
-            isCreated -> isCreated ? checkLastObject() : CompletableFuture.completedFuture(false),
+            isCreated ->
+                isCreated
+                    ? checkLastObject()
+                        .thenCombine(verifier.hasSegments(shards), Boolean::logicalAnd)
+                    : CompletableFuture.completedFuture(false),
             leadership)
         .thenApplyAsync(
             isAppended -> {
@@ -175,8 +211,8 @@ final class ManifestWriter {
     }
     if (epochs.isEmpty()) {
       // The history before a restore is elsewhere.
-      return Futures.composeOn(
-              leadership, () -> raiseCompleteAfter(getEpochs().getFirstTimestamp()))
+      return Futures.composeOn(leadership, this::checkStoreIsShared)
+          .thenComposeAsync(_ -> raiseCompleteAfter(getEpochs().getFirstTimestamp()), leadership)
           .thenComposeAsync(_ -> createHeader(), leadership);
     }
     return Futures.collect(epochs.stream().map(other -> Manifests.findLast(store, other)).toList())
@@ -186,6 +222,28 @@ final class ManifestWriter {
                     ? createHeader()
                     : rejectArchive(epochs),
             leadership);
+  }
+
+  /** Only a cluster's first archive can begin without the check, as it did in release 0.4.0. */
+  private CompletableFuture<Void> checkStoreIsShared() {
+    if (!peers.canCallPeers() && !peers.listPeerIds().isEmpty()) {
+      return getState().getArchiveId() == 0
+          ? CompletableFuture.completedFuture(null)
+          : CompletableFuture.failedFuture(
+              Futures.createUnavailable(
+                  "the archive %s is empty; check its mount, or upgrade all nodes to begin a new one"
+                      .formatted(location)));
+    }
+    return peers
+        .isStoreShared()
+        .thenAccept(
+            isShared -> {
+              if (!isShared) {
+                throw Futures.createUnavailable(
+                    "the archive %s is empty, and no other node can read what the leader of shard %d writes there; check the mounts and each archive.location"
+                        .formatted(location, leadership.getShardId()));
+              }
+            });
   }
 
   /**

@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.function.IntToLongFunction;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -242,12 +243,18 @@ final class RoundRunner {
             .setLastManifest(previous.getNumber())
             .build();
     CompletableFuture<Boolean> isSameStore = manifests.checkLastObject();
-    Map<Integer, Long> nextPositions =
+    Map<Integer, ManifestShard> previousShards =
         previous.getShardsList().stream()
-            .collect(Collectors.toMap(ManifestShard::getShardId, ManifestShard::getNextPosition));
-    IntToLongFunction getNextPosition = shardId -> nextPositions.getOrDefault(shardId, 0L);
+            .collect(Collectors.toMap(ManifestShard::getShardId, shard -> shard));
+    IntToLongFunction getNextPosition =
+        shardId ->
+            previousShards
+                .getOrDefault(shardId, ManifestShard.getDefaultInstance())
+                .getNextPosition();
+    IntFunction<ArchiveFence> createFence =
+        shardId -> addPrevious(fence, previousShards.get(shardId));
     CompletableFuture<List<ArchiveResponse>> fenced =
-        router.route(map -> fenceShards(map.shards(), fence, getNextPosition));
+        router.route(map -> fenceShards(map.shards(), createFence));
     boolean checksInventory = isInventoryDue;
     isInventoryDue = false;
     CompletableFuture<Integer> erasureCount = inventory.ensureErasures(checksInventory);
@@ -291,23 +298,31 @@ final class RoundRunner {
         inventory.ensureErasures(/* listsStore= */ true));
   }
 
+  private static ArchiveFence addPrevious(ArchiveFence fence, @Nullable ManifestShard previous) {
+    return previous == null
+        ? fence
+        : fence.toBuilder()
+            .setNextPosition(previous.getNextPosition())
+            .setLastKey(previous.getLastKey())
+            .build();
+  }
+
   private CompletableFuture<List<ArchiveResponse>> fenceShards(
-      List<ShardMap.Shard> shards, ArchiveFence fence, IntToLongFunction getNextPosition) {
+      List<ShardMap.Shard> shards, IntFunction<ArchiveFence> createFence) {
     List<CompletableFuture<ShardResponse>> responses =
         router.callEach(
             shards,
             shard ->
                 ShardRequest.newBuilder()
                     .setArchive(
-                        ArchiveRequest.newBuilder()
-                            .setFence(
-                                fence.toBuilder()
-                                    .setNextPosition(getNextPosition.applyAsLong(shard.id())))));
+                        ArchiveRequest.newBuilder().setFence(createFence.apply(shard.id()))));
     List<CompletableFuture<ArchiveResponse>> verified = new ArrayList<>();
     for (ShardMap.Shard shard : shards) {
       verified.add(
           verifyFence(
-              shard, responses.get(verified.size()), getNextPosition.applyAsLong(shard.id())));
+              shard,
+              responses.get(verified.size()),
+              createFence.apply(shard.id()).getNextPosition()));
     }
     return Futures.collect(verified);
   }
@@ -324,14 +339,7 @@ final class RoundRunner {
               }
               return response.getArchive();
             })
-        .thenComposeAsync(
-            fenced ->
-                manifests
-                    .verifyShard(fenced, nextPosition)
-                    .thenApply(
-                        completeAfter ->
-                            fenced.toBuilder().setCompleteAfter(completeAfter).build()),
-            leadership);
+        .thenComposeAsync(fenced -> manifests.verifyShard(fenced, nextPosition), leadership);
   }
 
   private CompletableFuture<Boolean> finishRound(
@@ -355,7 +363,7 @@ final class RoundRunner {
           .setCeiling(Math.max(manifest.getCeiling(), response.getCeiling()));
       lastEntryCount += shard.getNextPosition() - getNextPosition.applyAsLong(shard.getShardId());
     }
-    return manifests.appendManifest(manifest);
+    return manifests.appendManifest(manifest, responses);
   }
 
   private void releaseWaiters() {

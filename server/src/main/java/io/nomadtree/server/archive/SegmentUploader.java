@@ -13,7 +13,9 @@ import io.nomadtree.server.runtime.MemoryBudget;
 import io.nomadtree.server.shard.ArchiveQueue;
 import io.nomadtree.server.shard.Leadership;
 import io.nomadtree.server.storage.Messages;
+import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +48,10 @@ final class SegmentUploader {
   private boolean isConnected;
 
   private long connectedPosition;
+
+  /** The first positions of this leader's segments that no manifest is known to cover. */
+  private final Queue<Long> segmentPositions = new ArrayDeque<>();
+
   private long expectedClusterId;
   private long requestedPosition;
   private @Nullable CompletableFuture<Void> runningStep;
@@ -68,6 +74,13 @@ final class SegmentUploader {
   /** Returns the position from which this leader has uploaded since it last read the store. */
   long getConnectedPosition() {
     return connectedPosition;
+  }
+
+  /** Returns the first positions of its segments from {@code coveredPosition} on. */
+  List<Long> listSegmentsFrom(long coveredPosition) {
+    segmentPositions.removeIf(
+        position -> position < Math.max(coveredPosition, queue.getState().getFirstPosition()));
+    return List.copyOf(segmentPositions);
   }
 
   /** Returns the position after the last entry that is uploaded or dropped. */
@@ -252,6 +265,7 @@ final class SegmentUploader {
 
   private void truncateQueue(long position, int entryCount, long byteCount) {
     uploadedPosition = position + entryCount;
+    segmentPositions.add(position);
     ArchiveUpdate.Builder update = ArchiveUpdate.newBuilder();
     update
         .getTruncationBuilder()

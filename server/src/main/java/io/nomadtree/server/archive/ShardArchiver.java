@@ -66,6 +66,7 @@ public final class ShardArchiver {
       VerdictFence verdicts,
       ShardRouter router,
       ArchiveSettings settings,
+      ArchivePeers peers,
       MemoryBudget uploadMemory,
       ArchiveInventory inventory,
       BooleanSupplier awaitsRestore) {
@@ -89,7 +90,7 @@ public final class ShardArchiver {
             : new RoundRunner(
                 leadership,
                 router,
-                new ManifestWriter(leadership, store, settings.location()),
+                new ManifestWriter(leadership, store, settings.location(), peers),
                 inventory,
                 this::stopOnConflict);
     sealWatcher =
@@ -116,6 +117,7 @@ public final class ShardArchiver {
         && !request.hasProbe()
         && !request.getInspection().hasTokenEndings()
         && !request.getInspection().hasIdempotencySecret()
+        && !request.getInspection().hasArchiveIdentity()
         && !request.getArchive().hasStop()) {
       throw Futures.createUnavailable("the cluster has stopped: " + stopper.getReason());
     }
@@ -296,7 +298,11 @@ public final class ShardArchiver {
 
   /** Awaits the verdicts and the settings that can be at or below the fence, and uploads them. */
   private CompletableFuture<ArchiveResponse> fence(SegmentUploader segments, ArchiveFence fence) {
-    if (fence.getNextPosition() > queue.getState().getNextPosition()) {
+    // A range never grows, so a larger one is from before a split, whose other half has the
+    // entries.
+    if (fence.getNextPosition() > queue.getState().getNextPosition()
+        || (fence.hasLastKey()
+            && Long.compareUnsigned(leadership.getRange().lastKey(), fence.getLastKey()) > 0)) {
       return recordOutcome(segments.reportStaleCopy());
     }
     if (sealWatcher != null) {
@@ -328,6 +334,7 @@ public final class ShardArchiver {
                 .setNextPosition(segments.getUploadedPosition())
                 .setHighestTimestamp(state.getHighestTimestamp()))
         .setCompleteAfter(state.getCompleteAfter())
+        .addAllSegmentPositions(segments.listSegmentsFrom(fence.getNextPosition()))
         .setTermPosition(segments.getConnectedPosition())
         .setCeiling(
             Math.max(

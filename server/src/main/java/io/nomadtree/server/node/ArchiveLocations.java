@@ -27,7 +27,7 @@ import org.slf4j.LoggerFactory;
 /**
  * A node's record of the archive's locations, each in a subdirectory of the data directory. It
  * writes the node's {@link MoveMarkers marker} to each former location, which it then forgets, and
- * keeps the current one free of that marker.
+ * has the marker in the current one updated.
  */
 final class ArchiveLocations implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(ArchiveLocations.class);
@@ -60,8 +60,13 @@ final class ArchiveLocations implements AutoCloseable {
   }
 
   /** Repeats {@link #updateMarkers} in the background, at growing intervals. */
-  void start(Supplier<CompletableFuture<ArchiveIdentity>> identitySource) {
-    thread = Thread.ofVirtual().name("archive-locations").start(() -> runUpdates(identitySource));
+  void start(
+      Supplier<CompletableFuture<ArchiveIdentity>> identitySource,
+      Supplier<CompletableFuture<Void>> currentUpdater) {
+    thread =
+        Thread.ofVirtual()
+            .name("archive-locations")
+            .start(() -> runUpdates(identitySource, currentUpdater));
   }
 
   @Override
@@ -71,13 +76,15 @@ final class ArchiveLocations implements AutoCloseable {
     }
   }
 
-  private void runUpdates(Supplier<CompletableFuture<ArchiveIdentity>> identitySource) {
+  private void runUpdates(
+      Supplier<CompletableFuture<ArchiveIdentity>> identitySource,
+      Supplier<CompletableFuture<Void>> currentUpdater) {
     boolean hasWarned = false;
     try {
       for (long delayMillis = MIN_DELAY_MILLIS;
           ;
           delayMillis = Math.min(2 * delayMillis, MAX_DELAY_MILLIS)) {
-        String failure = updateMarkers(identitySource);
+        String failure = updateMarkers(identitySource, currentUpdater);
         if (failure != null && delayMillis == MAX_DELAY_MILLIS && !hasWarned) {
           hasWarned = true;
           LOGGER.warn(failure);
@@ -90,7 +97,9 @@ final class ArchiveLocations implements AutoCloseable {
   }
 
   /** Returns why a former location still lacks the marker, or null. */
-  @Nullable String updateMarkers(Supplier<CompletableFuture<ArchiveIdentity>> identitySource)
+  @Nullable String updateMarkers(
+      Supplier<CompletableFuture<ArchiveIdentity>> identitySource,
+      Supplier<CompletableFuture<Void>> currentUpdater)
       throws InterruptedException {
     String failure = null;
     try {
@@ -104,7 +113,7 @@ final class ArchiveLocations implements AutoCloseable {
         }
       }
       // It comes last, because two locations can be one store.
-      deleteOwnMarker(identitySource);
+      currentUpdater.get().get();
     } catch (IOException | ExecutionException | RuntimeException e) {
       // The archive's status reports an outage of the current location.
       LOGGER.debug("Cannot update the markers of the archive's locations", e);
@@ -131,23 +140,6 @@ final class ArchiveLocations implements AutoCloseable {
       }
     }
     DurableFiles.deleteRecursively(record);
-  }
-
-  /** The node can have returned, or a copy of its data directory can have written the marker. */
-  private void deleteOwnMarker(Supplier<CompletableFuture<ArchiveIdentity>> identitySource)
-      throws IOException, ExecutionException, InterruptedException {
-    if (current == null) {
-      return;
-    }
-    try (ObjectStore store = current.openUnencrypted(mountGuard)) {
-      List<String> markers = store.listDirectory(MoveMarkers.DIRECTORY).get();
-      if (!markers.isEmpty()) {
-        String ownName = MoveMarkers.getName(identitySource.get().get(), nodeId);
-        if (markers.contains(ownName)) {
-          store.deleteObject(ownName).get();
-        }
-      }
-    }
   }
 
   /**

@@ -1,6 +1,5 @@
 package io.nomadtree.server.node;
 
-import io.nomadtree.core.NodeId;
 import io.nomadtree.protocol.ClusterMap;
 import io.nomadtree.protocol.ClusterNode;
 import io.nomadtree.protocol.QueryRequest;
@@ -11,6 +10,7 @@ import io.nomadtree.server.api.CorsPolicy;
 import io.nomadtree.server.api.Endpoint;
 import io.nomadtree.server.api.Routes;
 import io.nomadtree.server.archive.ArchiveSettings;
+import io.nomadtree.server.archive.MarkerUpdater;
 import io.nomadtree.server.auth.ClusterKey;
 import io.nomadtree.server.auth.EndedTokens;
 import io.nomadtree.server.auth.TokenEndingReplicator;
@@ -25,9 +25,6 @@ import io.nomadtree.server.objectstore.ObjectStore;
 import io.nomadtree.server.office.AttachmentRoutes;
 import io.nomadtree.server.office.BackOffice;
 import io.nomadtree.server.office.OfficeRuntime;
-import io.nomadtree.server.proto.ArchiveIdentity;
-import io.nomadtree.server.proto.InspectionRequest;
-import io.nomadtree.server.proto.ShardRequest;
 import io.nomadtree.server.recovery.SalvageService;
 import io.nomadtree.server.relay.RelayTransport;
 import io.nomadtree.server.replication.RaftReplication;
@@ -49,7 +46,6 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -294,7 +290,8 @@ final class Node implements AutoCloseable {
     shutdownSteps.add(watches::close);
     // A configuration that does not mention the archive does not end it.
     if (configuration.archive() != null) {
-      archiveLocations.start(() -> readArchiveIdentity(service));
+      MarkerUpdater markers = service.getMoveMarkers();
+      archiveLocations.start(markers::readIdentity, markers::updateMarker);
     }
     if (certificates != null) {
       monitorCertificates(certificates, connections, api);
@@ -339,17 +336,6 @@ final class Node implements AutoCloseable {
       shutdownSteps.add(store);
     }
     return settings;
-  }
-
-  private static CompletableFuture<ArchiveIdentity> readArchiveIdentity(NodeCore service) {
-    return service
-        .getReadServices()
-        .router()
-        .callOwner(
-            NodeId.ROOT.placementKey(),
-            ShardRequest.newBuilder()
-                .setInspection(InspectionRequest.newBuilder().setArchiveIdentity(true)))
-        .thenApply(response -> response.getInspection().getArchiveIdentity());
   }
 
   /** It has threads of its own, so that no attachment delays the archive or a download. */

@@ -44,6 +44,8 @@ abstract class BlockingObjectStore implements ObjectStore {
 
   abstract Optional<ByteString> read(String name) throws IOException;
 
+  abstract boolean exists(String name) throws IOException;
+
   /** Returns the entries in any order. */
   abstract List<String> list(String directory) throws IOException;
 
@@ -65,6 +67,12 @@ abstract class BlockingObjectStore implements ObjectStore {
   public final CompletableFuture<Optional<ByteString>> getObject(String name) {
     ObjectNames.checkName(name);
     return submitRequest("read " + name, () -> read(name));
+  }
+
+  @Override
+  public final CompletableFuture<Boolean> hasObject(String name) {
+    ObjectNames.checkName(name);
+    return submitRequest("find " + name, () -> exists(name));
   }
 
   @Override

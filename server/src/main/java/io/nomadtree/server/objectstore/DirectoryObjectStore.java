@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -75,6 +76,16 @@ public final class DirectoryObjectStore extends BlockingObjectStore {
     } catch (NoSuchFileException e) {
       checkReachable(root.resolve(name));
       return Optional.empty();
+    }
+  }
+
+  @Override
+  boolean exists(String name) throws IOException {
+    try {
+      return Files.readAttributes(root.resolve(name), BasicFileAttributes.class).isRegularFile();
+    } catch (NoSuchFileException e) {
+      checkReachable(root.resolve(name));
+      return false;
     }
   }
 

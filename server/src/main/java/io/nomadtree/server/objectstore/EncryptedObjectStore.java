@@ -81,6 +81,11 @@ public final class EncryptedObjectStore implements ObjectStore {
   }
 
   @Override
+  public CompletableFuture<Boolean> hasObject(String name) {
+    return store.hasObject(name);
+  }
+
+  @Override
   public CompletableFuture<Void> syncObject(String name) {
     return store.syncObject(name);
   }

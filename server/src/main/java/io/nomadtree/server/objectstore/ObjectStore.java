@@ -28,6 +28,11 @@ public interface ObjectStore extends AutoCloseable {
   /** Yields an empty result if the object does not exist. */
   CompletableFuture<Optional<ByteString>> getObject(String name);
 
+  /** Yields whether the object exists. It need not transfer or check the content. */
+  default CompletableFuture<Boolean> hasObject(String name) {
+    return getObject(name).thenApply(Optional::isPresent);
+  }
+
   /**
    * Yields the full names of the objects directly in {@code directory}, and of its subdirectories,
    * in ascending order. The name of a directory ends with {@code /}, and that of the top one is

@@ -158,6 +158,19 @@ final class S3ObjectStore extends BlockingObjectStore {
   }
 
   @Override
+  boolean exists(String name) throws IOException {
+    return sendRequest(
+        () -> {
+          try {
+            client.headObject(request -> request.bucket(bucket).key(prefix + name));
+            return true;
+          } catch (NoSuchKeyException e) {
+            return false;
+          }
+        });
+  }
+
+  @Override
   List<String> list(String directory) throws IOException {
     return sendRequest(
         () -> listKeys(prefix + directory).map(key -> key.substring(prefix.length())).toList());

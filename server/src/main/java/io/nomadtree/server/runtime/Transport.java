@@ -23,7 +23,8 @@ public interface Transport {
     RELAY,
     TOKEN_ENDINGS,
     NOTICES,
-    PURGE
+    PURGE,
+    ARCHIVE
   }
 
   /** Called by the thread that reads all sockets, so it must not block. */

@@ -23,7 +23,9 @@ import io.nomadtree.protocol.StatusResponse;
 import io.nomadtree.protocol.UpdateDeviceRequest;
 import io.nomadtree.protocol.UpdateDeviceResponse;
 import io.nomadtree.server.archive.ArchiveGate;
+import io.nomadtree.server.archive.ArchivePeers;
 import io.nomadtree.server.archive.ArchiveSettings;
+import io.nomadtree.server.archive.MarkerUpdater;
 import io.nomadtree.server.auth.Grants;
 import io.nomadtree.server.auth.Principal;
 import io.nomadtree.server.backup.BackupService;
@@ -90,6 +92,7 @@ public final class NodeCore implements NodeService {
   private final ClusterTime time;
   private final ArchiveSettings archive;
   private final ArchiveGate archiveGate;
+  private final ArchivePeers archivePeers;
   private final Notices notices;
   private final WarmUpGate warmUpGate = new WarmUpGate(this::isColdFollower);
 
@@ -124,6 +127,10 @@ public final class NodeCore implements NodeService {
     notices.start();
     archive = settings.archive();
     archiveGate = new ArchiveGate(router, services.clock(), archive);
+    archivePeers =
+        new ArchivePeers(
+            router, environment, node.transport(), this::listDataNodeIds, archive.store());
+    archivePeers.start();
     DecisionListeners listeners = new DecisionListeners(environment.nextRandomLong());
     syncResources =
         new Sync.Resources(
@@ -177,7 +184,8 @@ public final class NodeCore implements NodeService {
                 purger,
                 this::listDataNodeIds,
                 new RedactionCache(memory)),
-            archive);
+            archive,
+            archivePeers);
     SourcePreloader preloader =
         new SourcePreloader(sources, router, environment, this::resolveCurrentPath);
     topology.start(context -> new ShardReplica(context, environment, shared, preloader));
@@ -202,6 +210,10 @@ public final class NodeCore implements NodeService {
                 })
         .map(ClusterNode::getId)
         .toList();
+  }
+
+  public MarkerUpdater getMoveMarkers() {
+    return archivePeers.getMarkers();
   }
 
   private List<Integer> listDataNodeIds() {

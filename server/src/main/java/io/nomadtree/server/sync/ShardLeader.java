@@ -6,6 +6,7 @@ import io.nomadtree.protocol.ArchiveStatus;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.ReplicaStatus;
 import io.nomadtree.protocol.Verdict;
+import io.nomadtree.server.archive.ArchivePeers;
 import io.nomadtree.server.archive.ArchiveSettings;
 import io.nomadtree.server.archive.ShardArchiver;
 import io.nomadtree.server.backup.BackupService;
@@ -90,7 +91,8 @@ final class ShardLeader {
       RetentionPolicy retention,
       boolean isRestoreTarget,
       ErasureService.Node erasure,
-      ArchiveSettings archive) {}
+      ArchiveSettings archive,
+      ArchivePeers archivePeers) {}
 
   private final Leadership leadership;
   private final MemoryBudget readMemory;
@@ -147,6 +149,7 @@ final class ShardLeader {
             fence,
             router,
             shared.archive,
+            shared.archivePeers,
             shared.archiveMemory,
             new StoreInventory(leadership, shared.archive, this::getErasures),
             backups::awaitsRestore);

@@ -11,6 +11,7 @@ import io.nomadtree.server.objectstore.ObjectStoreLocation;
 import io.nomadtree.server.objectstore.S3Server;
 import io.nomadtree.server.proto.ArchiveIdentity;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Objects;
@@ -94,10 +95,23 @@ final class ArchiveLocationsTest {
     return runNodeAt(archive == null ? null : ObjectStoreLocation.ofDirectory(archive));
   }
 
+  /** Stands for a MarkerUpdater whose cluster has completed the archive in {@code location}. */
+  private static CompletableFuture<Void> deleteMarker(@Nullable ObjectStoreLocation location) {
+    if (location != null) {
+      try (ObjectStore store = location.openUnencrypted(new MountGuard(/* recordFile= */ null))) {
+        store.deleteObject(MARKER).join();
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+    return CompletableFuture.completedFuture(null);
+  }
+
   private @Nullable String runNodeAt(@Nullable ObjectStoreLocation location) throws Exception {
     try (ArchiveLocations locations =
         new ArchiveLocations(directory.resolve("data"), NODE_ID, location)) {
-      return locations.updateMarkers(() -> CompletableFuture.completedFuture(IDENTITY));
+      return locations.updateMarkers(
+          () -> CompletableFuture.completedFuture(IDENTITY), () -> deleteMarker(location));
     }
   }
 }

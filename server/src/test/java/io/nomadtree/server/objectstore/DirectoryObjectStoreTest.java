@@ -101,6 +101,11 @@ class DirectoryObjectStoreTest extends ObjectStoreContract {
           }
 
           @Override
+          boolean exists(String name) {
+            return false;
+          }
+
+          @Override
           List<String> list(String name) {
             return store.listDirectory(name).join();
           }

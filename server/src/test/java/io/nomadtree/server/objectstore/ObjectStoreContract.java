@@ -39,7 +39,9 @@ abstract class ObjectStoreContract {
     store.putObject("a/b", FIRST).join();
     store.putObject("a/b", SECOND).join();
     assertThat(store.getObject("a/b").join()).contains(SECOND);
+    assertThat(store.hasObject("a/b").join()).isTrue();
     store.deleteObject("a/b").join();
+    assertThat(store.hasObject("a/b").join()).isFalse();
     store.deleteObject("a/b").join();
     assertThat(store.getObject("a/b").join()).isEmpty();
   }

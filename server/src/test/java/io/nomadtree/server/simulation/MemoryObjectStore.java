@@ -131,6 +131,12 @@ public final class MemoryObjectStore {
     }
 
     @Override
+    public CompletableFuture<Boolean> hasObject(String name) {
+      ObjectNames.checkName(name);
+      return sendRequest(() -> objects.containsKey(name));
+    }
+
+    @Override
     public CompletableFuture<List<String>> listDirectory(String directory) {
       ObjectNames.checkDirectory(directory);
       return sendRequest(

@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import io.nomadtree.protocol.ArchiveStatus;
 import io.nomadtree.protocol.ReadRequest;
 import io.nomadtree.protocol.ReplicaStatus;
+import io.nomadtree.protocol.SplitShardRequest;
 import io.nomadtree.server.archive.ArchiveFormat;
 import io.nomadtree.server.archive.ArchiveNames;
 import io.nomadtree.server.archive.ArchiveSettings;
@@ -15,6 +16,7 @@ import io.nomadtree.server.backup.BackupService;
 import io.nomadtree.server.proto.ArchiveManifest;
 import io.nomadtree.server.proto.ArchiveSeal;
 import io.nomadtree.server.proto.BackupRequest;
+import io.nomadtree.server.proto.ClusterChange;
 import io.nomadtree.server.retention.RetentionPolicy;
 import io.nomadtree.server.simulation.MemoryObjectStore;
 import io.nomadtree.server.simulation.MemoryStorageEngine;
@@ -151,6 +153,24 @@ final class ArchiveFenceScriptTest extends ArchiveTestBase {
 
     store.setDown(false);
     simulation.runFor(5000);
+
+    assertStopped("are old copies");
+  }
+
+  @Test
+  void stopsOnOldCopiesFromBeforeASplit() {
+    checker.awaitCaughtUp();
+    List<MemoryStorageEngine> copies =
+        simulation.getNodes().stream().map(SimulatedNode::copyDisk).toList();
+    // The homes of the devices are above this key.
+    cluster.change(
+        ClusterChange.newBuilder()
+            .setSplitShard(SplitShardRequest.newBuilder().setShardId(1).setSplitKey(1L << 31)));
+    cluster.awaitSettled();
+    commit(rep);
+    checker.awaitCaughtUp();
+
+    startOn(copies);
 
     assertStopped("are old copies");
   }
