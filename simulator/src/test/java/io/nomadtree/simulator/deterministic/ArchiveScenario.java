@@ -14,7 +14,6 @@ import io.nomadtree.protocol.Resolution;
 import io.nomadtree.protocol.TransactionRecord;
 import io.nomadtree.protocol.Verdict;
 import io.nomadtree.server.archive.ArchiveNames;
-import io.nomadtree.server.archive.ArchiveSettings;
 import io.nomadtree.server.auth.Principal;
 import io.nomadtree.server.backup.BackupFormat;
 import io.nomadtree.server.backup.BaseBackups;
@@ -23,20 +22,22 @@ import io.nomadtree.server.restore.Cut;
 import io.nomadtree.server.restore.RestorePlan;
 import io.nomadtree.server.retention.RetentionPolicy;
 import io.nomadtree.server.simulation.FaultInjector;
-import io.nomadtree.server.simulation.MemoryObjectStore;
 import io.nomadtree.server.simulation.Simulation;
 import java.time.Duration;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.TreeMap;
+import java.util.function.Supplier;
 
 /**
  * One seeded run through several epochs of one archive. In each, devices work while the cluster and
  * the store suffer faults, and shards split. Then the archive is cut off at a random moment, and
  * restored under faults into a cluster of another shape. That must have exactly the tree and the
  * verdicts which the former cluster has at the cut. The checker judges the history of all epochs.
+ *
+ * <p>{@link #runWithChanges} also empties, rolls back and moves the archive, gives snapshots of all
+ * its locations to a {@link RecoveryChecker}, and continues some epochs on a promoted standby.
  */
 final class ArchiveScenario {
   private static final int DEVICE_COUNT = 4;
@@ -51,16 +52,18 @@ final class ArchiveScenario {
   private final RandomTransactions transactions;
   private final RandomRepairs repairs;
   private final RetentionPolicy history;
+  private final boolean changesArchive;
   private Simulation simulation;
   private SimulatedCluster cluster;
-  private MemoryObjectStore store;
+  private ArchiveRecorder recorder;
   private SimulatedFleet fleet;
   private long clockOffsetMillis;
   private Coverage coverage;
   private int epoch = 1;
   private long firstTimestamp;
 
-  private ArchiveScenario(long seed) {
+  private ArchiveScenario(long seed, boolean changesArchive) {
+    this.changesArchive = changesArchive;
     random = new Random(seed);
     transactions = new RandomTransactions(random);
     repairs = new RandomRepairs(random, transactions);
@@ -71,23 +74,26 @@ final class ArchiveScenario {
   }
 
   static RunResult run(long seed) {
-    ArchiveScenario scenario = new ArchiveScenario(seed);
-    scenario.startCluster(Map.of());
-    scenario.addDevices();
+    return new ArchiveScenario(seed, /* changesArchive= */ false).runEpochs();
+  }
+
+  static RunResult runWithChanges(long seed) {
+    return new ArchiveScenario(seed, /* changesArchive= */ true).runEpochs();
+  }
+
+  private RunResult runEpochs() {
+    startCluster(Map.of());
+    addDevices();
     for (int i = 0; i < RESTORE_COUNT; i++) {
-      scenario.workAndRestore();
+      workAndRestore();
     }
-    return scenario.fleet.finishRun();
+    return fleet.finishRun();
   }
 
   /** The cluster awaits a restore unless {@code archive} is empty. */
   private void startCluster(Map<String, ByteString> archive) {
     simulation = SimulatedCluster.createSimulation(random.nextLong());
-    MemoryObjectStore newStore = new MemoryObjectStore(simulation);
-    newStore.getObjects().putAll(archive);
-    store = newStore;
-    Duration baseInterval = Duration.ofMillis(500L << random.nextInt(8));
-    Duration retention = random.nextBoolean() ? Duration.ofSeconds(1) : Duration.ofDays(30);
+    recorder = new ArchiveRecorder(simulation, random, archive);
     cluster =
         new SimulatedCluster(
             simulation,
@@ -95,14 +101,7 @@ final class ArchiveScenario {
             1 + random.nextInt(4),
             history,
             /* isRestoreTarget= */ !archive.isEmpty(),
-            process ->
-                new ArchiveSettings(
-                    "memory",
-                    newStore.connect(process),
-                    ArchiveSettings.DEFAULT_MAX_QUEUE_BYTES,
-                    ArchiveSettings.GatePolicy.DEFAULT,
-                    baseInterval,
-                    retention));
+            recorder::createSettings);
     simulation.getNodes().forEach(node -> node.setClockOffset(clockOffsetMillis));
   }
 
@@ -119,16 +118,22 @@ final class ArchiveScenario {
     fleet.drainAll();
     awaitRound();
     firstTimestamp =
-        new ArchiveChecker(simulation, cluster, store).listManifests().getFirst().getTimestamp();
+        new ArchiveChecker(simulation, cluster, recorder.getStore())
+            .listManifests()
+            .getFirst()
+            .getTimestamp();
   }
 
   private void workAndRestore() {
+    if (changesArchive && random.nextInt(3) > 0) {
+      workWhileArchiveChanges();
+    }
     Runnable endFaults = startFaults(/* resizes= */ random.nextBoolean());
-    store.setFailurePercent(random.nextInt(3) * 5);
-    store.setMaxDelayMillis(1 << random.nextInt(7));
+    startStoreFaults();
     work(random.nextInt(120));
-    Map<String, ByteString> archive = new TreeMap<>(store.getObjects());
-    store.setDown(true);
+    Map<String, ByteString> archive = recorder.recordSnapshots().objects();
+    ArchiveRecorder formerRecorder = recorder;
+    recorder.setDown();
     endFaults.run();
 
     BackupOperator former = new BackupOperator(simulation, cluster);
@@ -136,23 +141,102 @@ final class ArchiveScenario {
     clockOffsetMillis +=
         simulation.getNowMillis()
             + (random.nextInt(4) == 0 ? Duration.ofDays(random.nextInt(-3, 3)).toMillis() : 0);
+    if (changesArchive) {
+      new RecoveryChecker(random, coverage, former.listVerdicts(Long.MAX_VALUE), clockOffsetMillis)
+          .checkSnapshots(formerRecorder, firstTimestamp);
+    }
     startCluster(archive);
     Runnable endRestoreFaults = random.nextBoolean() ? startFaults(/* resizes= */ false) : () -> {};
-    ArchiveOperator operator = new ArchiveOperator(simulation, cluster, store, endRestoreFaults);
+    ArchiveOperator operator =
+        new ArchiveOperator(simulation, cluster, recorder.getStore(), endRestoreFaults);
     RestorePlan latest = operator.verifyArchive(Cut.Target.LATEST);
-    long cut = selectCut(former, latest, backupHorizon, countBases(archive));
+    boolean isPromotion =
+        changesArchive && !formerRecorder.hasShortRetention() && random.nextInt(3) == 0;
+    long cut =
+        isPromotion
+            ? latest.cut().timestamp()
+            : selectCut(
+                former,
+                latest,
+                backupHorizon,
+                !formerRecorder.hasChanged() && countBases(archive) < 2);
     History expected = readHistory(former, cut);
+    Cut.Target target =
+        cut == latest.cut().timestamp() ? Cut.Target.LATEST : Cut.Target.ofTimestamp(cut);
     fleet.restoreCluster(
         () ->
-            restoreArchive(
-                operator,
-                cut == latest.cut().timestamp() ? Cut.Target.LATEST : Cut.Target.ofTimestamp(cut)),
+            isPromotion
+                ? followAndPromote(operator, formerRecorder)
+                : runTwiceIfInterrupted(
+                    operator, () -> operator.restoreArchive(target, /* isTest= */ false)),
         simulation,
         cluster);
     endRestoreFaults.run();
     assertThat(operator.getWarnings()).isEmpty();
     checkHistory(readHistory(new BackupOperator(simulation, cluster), cut), expected);
     awaitRound();
+  }
+
+  /** Afterwards the archive is restorable again, so that devices can complete the next restore. */
+  private void workWhileArchiveChanges() {
+    Runnable endFaults = startFaults(/* resizes= */ random.nextBoolean());
+    recorder.recordSnapshots();
+    for (int remaining = random.nextInt(3); remaining >= 0; remaining--) {
+      startStoreFaults();
+      work(random.nextInt(20));
+      switch (random.nextInt(3)) {
+        case 0 -> {
+          count("emptiedArchives");
+          recorder.emptyStore();
+        }
+        case 1 -> {
+          count("rolledBackArchives");
+          recorder.rollBackStore();
+        }
+        default -> {
+          count("movedArchives");
+          recorder.beginMove();
+          while (recorder.restartOutdatedNode()) {
+            work(random.nextInt(10));
+          }
+        }
+      }
+      work(random.nextInt(30));
+    }
+    endFaults.run();
+    recorder.getStore().setFailurePercent(0);
+    for (int seconds = 0; !recorder.isRestorable(); seconds++) {
+      assertThat(seconds).as("seconds until the archive is restorable").isLessThan(180);
+      recorder.requestConfirmation(cluster);
+      simulation.runFor(1000);
+    }
+    recorder.recordSnapshots();
+  }
+
+  private void startStoreFaults() {
+    recorder.getStore().setFailurePercent(random.nextInt(3) * 5);
+    recorder.getStore().setMaxDelayMillis(1 << random.nextInt(7));
+  }
+
+  /** The standby follows the snapshots since the archive's last change. */
+  private EpochOrigin followAndPromote(ArchiveOperator operator, ArchiveRecorder formerRecorder) {
+    count("promotedStandbys");
+    for (ArchiveRecorder.Snapshot snapshot : formerRecorder.listSnapshotsSinceChange()) {
+      ArchiveTestBase.replaceObjects(recorder.getStore(), snapshot.objects());
+      operator.interruptAfter(random.nextInt(100));
+      try {
+        operator.openStandby().advance();
+      } catch (ArchiveOperator.InterruptedRestoreException _) {
+        count("interruptedStandbySteps");
+      }
+    }
+    return runTwiceIfInterrupted(
+        operator,
+        () -> {
+          var _ = operator.openStandby().promote(/* acceptsLoss= */ false, () -> {});
+          operator.interruptAfter(Integer.MAX_VALUE);
+          return operator.promoteStandby();
+        });
   }
 
   /** Returns what ends the faults. */
@@ -180,6 +264,12 @@ final class ArchiveScenario {
         default -> transactions.transact(device.getDevice());
       }
       simulation.runFor(random.nextInt(1 << random.nextInt(10)));
+      if (changesArchive) {
+        recorder.requestConfirmation(cluster);
+        if (random.nextInt(16) == 0) {
+          recorder.recordSnapshots();
+        }
+      }
     }
   }
 
@@ -195,8 +285,8 @@ final class ArchiveScenario {
    * prunes its log from the second base on, also if a fault has kept the horizon from rising.
    */
   private long selectCut(
-      BackupOperator former, RestorePlan latest, long backupHorizon, long baseCount) {
-    boolean hasWholeLog = backupHorizon == 0 && baseCount < 2;
+      BackupOperator former, RestorePlan latest, long backupHorizon, boolean isUnpruned) {
+    boolean hasWholeLog = backupHorizon == 0 && isUnpruned;
     long latestCut = latest.cut().timestamp();
     List<Long> earlierCuts =
         former.listVerdicts(latestCut).stream()
@@ -215,14 +305,16 @@ final class ArchiveScenario {
     return earlierCuts.get(random.nextInt(earlierCuts.size()));
   }
 
-  private EpochOrigin restoreArchive(ArchiveOperator operator, Cut.Target target) {
+  private EpochOrigin runTwiceIfInterrupted(
+      ArchiveOperator operator, Supplier<EpochOrigin> command) {
     EpochOrigin origin;
     try {
       operator.interruptAfter(random.nextInt(100));
-      origin = operator.restoreArchive(target, /* isTest= */ false);
+      origin = command.get();
     } catch (ArchiveOperator.InterruptedRestoreException e) {
       count("interruptedRestores");
-      origin = operator.restoreArchive(target, /* isTest= */ false);
+      operator.interruptAfter(Integer.MAX_VALUE);
+      origin = command.get();
     }
     epoch = origin.getEpoch();
     firstTimestamp = origin.getFirstTimestamp();
@@ -235,7 +327,12 @@ final class ArchiveScenario {
     simulation.runUntil(
         "a round",
         120_000,
-        () -> !store.getObjects().subMap(directory, directory + Character.MAX_VALUE).isEmpty());
+        () ->
+            !recorder
+                .getStore()
+                .getObjects()
+                .subMap(directory, directory + Character.MAX_VALUE)
+                .isEmpty());
   }
 
   private static long readBackupHorizon(BackupOperator operator) {

@@ -22,4 +22,21 @@ final class ArchiveSimulationTest {
             "interruptedRestores"),
         SEED_COUNT);
   }
+
+  @Test
+  void reportsNoSuccessThatLacksAnArchivedCommit() {
+    RunTotals totals = new RunTotals();
+    Seeds.runEach(SEED_COUNT, seed -> totals.addRun(ArchiveScenario.runWithChanges(seed)));
+    totals.assertReached(
+        List.of(
+            "emptiedArchives",
+            "rolledBackArchives",
+            "movedArchives",
+            "promotedStandbys",
+            "completedReplays",
+            "refusedReplays",
+            "refusedVerifications",
+            "refusedPromotionsAfterChange"),
+        SEED_COUNT);
+  }
 }

@@ -33,6 +33,7 @@ public final class SeedRunner {
           Map.entry("fold", FoldScenario::run),
           Map.entry("conflict", ConflictScenario::run),
           Map.entry("archive", ArchiveScenario::run),
+          Map.entry("standby", ArchiveScenario::runWithChanges),
           Map.entry("restore", RestoreScenario::run),
           Map.entry("resend", ResendScenario::run),
           Map.entry("reorder", ReorderScenario::run),
@@ -60,7 +61,7 @@ public final class SeedRunner {
   public static void main(String[] arguments) throws InterruptedException {
     if (arguments.length != 3 || !SCENARIOS.containsKey(arguments[0])) {
       System.err.println(
-          "usage: run-seeds full|memory|storm|lease|fold|conflict|archive|restore|resend|reorder|rules|orders|erasure|small FIRST_SEED SEED_COUNT");
+          "usage: run-seeds full|memory|storm|lease|fold|conflict|archive|standby|restore|resend|reorder|rules|orders|erasure|small FIRST_SEED SEED_COUNT");
       System.exit(2);
     }
     long firstSeed = Long.parseLong(arguments[1]);
