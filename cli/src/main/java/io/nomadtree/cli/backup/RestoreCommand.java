@@ -176,7 +176,12 @@ public final class RestoreCommand implements Callable<Integer> {
         tasks.awaitTasks();
         Epochs epochs =
             tailOptions.finishRestore(
-                loader, Timestamps.parse(manifest.horizon()), ceiling, List.of(), tail);
+                loader,
+                Timestamps.parse(manifest.horizon()),
+                ceiling,
+                /* completeThrough= */ 0,
+                List.of(),
+                tail);
         printEpoch(epochs);
 
         printLine(

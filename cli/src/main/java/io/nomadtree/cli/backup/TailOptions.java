@@ -113,6 +113,7 @@ final class TailOptions {
         loader,
         plan.base().getHorizon(),
         plan.lostCeiling(),
+        plan.tail().completeThrough(),
         plan.tail().laterOrigins(),
         consumer -> plan.tail().readChunks(reader, consumer));
   }
@@ -122,6 +123,7 @@ final class TailOptions {
       BackupLoader loader,
       long horizon,
       long lostCeiling,
+      long completeThrough,
       List<EpochOrigin> laterOrigins,
       Tail tail)
       throws IOException {
@@ -132,6 +134,7 @@ final class TailOptions {
             loader,
             horizon,
             lostCeiling,
+            completeThrough,
             laterOrigins,
             parseExcludedIds(),
             (outcome, original, verdict) -> {

@@ -42,6 +42,7 @@ public final class TailUpload {
     UploadRequest.Builder upload =
         createUpload(chunk)
             .setEpoch(request.getEpoch())
+            .setHasCompletePast(request.getHasCompletePast())
             .addAllEpochOrigins(request.getTailOriginsList())
             .setKnownPast(Math.max(request.getFirstTimestamp(), request.getReplayedThrough()));
     return router

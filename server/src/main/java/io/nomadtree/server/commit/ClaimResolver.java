@@ -181,7 +181,13 @@ record ClaimResolver(UploadContext upload, Chain chain, ResolutionTracker resolu
       cut = Math.max(shared == 0 ? storedCut : shared, epochs.findCutBelow(0));
     }
     return new RecoveredWork(
-        claim, stamp, envelope.getBase(), cut, upload.request().getIsExactOrder(), isOrderUnknown);
+        claim,
+        stamp,
+        envelope.getBase(),
+        cut,
+        upload.request().getIsExactOrder(),
+        upload.request().getHasCompletePast(),
+        isOrderUnknown);
   }
 
   private Result inheritClaim(QueuedTransaction retry, TransactionFact waiting) {

@@ -18,7 +18,6 @@ import io.nomadtree.server.shard.TransactionStore;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Replays the verdicts above a restore's cut, one chunk at a time, and then opens the cluster. Each
@@ -36,7 +35,29 @@ public record TailReplayer(
     List<EpochOrigin> laterOrigins,
     Set<TransactionId> excludedIds,
     Listener listener,
-    AtomicLong replayedThrough) {
+    Progress progress) {
+  /** What the verdicts so far mean for the next ones. */
+  private static final class Progress {
+    /** The highest timestamp of a new verdict. */
+    long replayedThrough;
+
+    /** Up to it the tail lacks no commit of the cut's epoch. It is 0 once a commit has differed. */
+    long completeThrough;
+
+    Progress(long completeThrough) {
+      this.completeThrough = completeThrough;
+    }
+
+    void addOutcome(Outcome outcome, Verdict verdict) {
+      if (outcome != Outcome.PRUNED) {
+        replayedThrough = Math.max(replayedThrough, verdict.getTimestamp());
+      }
+      if (outcome != Outcome.COMMITTED && outcome != Outcome.FAILED) {
+        completeThrough = 0;
+      }
+    }
+  }
+
   /** What has become of a transaction of the tail. */
   public enum Outcome {
     COMMITTED,
@@ -56,11 +77,16 @@ public record TailReplayer(
     void onOutcome(Outcome outcome, StoredTransaction original, Verdict verdict);
   }
 
-  /** Has the shards that {@code loader} has filled finish the cut, and serve only the replay. */
+  /**
+   * Has the shards that {@code loader} has filled finish the cut, and serve only the replay.
+   *
+   * @param completeThrough up to which the tail has every commit of the cut's epoch, or 0
+   */
   public static TailReplayer beginReplay(
       BackupLoader loader,
       long horizon,
       long lostCeiling,
+      long completeThrough,
       List<EpochOrigin> laterOrigins,
       Set<TransactionId> excludedIds,
       Listener listener) {
@@ -72,7 +98,7 @@ public record TailReplayer(
         laterOrigins,
         excludedIds,
         listener,
-        new AtomicLong());
+        new Progress(completeThrough));
   }
 
   /** Call it for the chunks in the order of their last verdicts. */
@@ -87,7 +113,7 @@ public record TailReplayer(
         continue;
       }
       if (!stored.getContentHash().isEmpty()) {
-        listener.onOutcome(Outcome.PRUNED, stored, stored.getVerdict());
+        reportOutcome(Outcome.PRUNED, stored, stored.getVerdict());
       } else if (!isOverridePlaceholder(stored)) {
         remaining.add(stored);
       }
@@ -95,11 +121,8 @@ public record TailReplayer(
     while (!remaining.isEmpty()) {
       List<Verdict> verdicts = sendTransactions(chunk, remaining);
       for (int index = 0; index < verdicts.size(); index++) {
-        // The rules compare later work with the sources of copies only up to this timestamp.
-        replayedThrough.accumulateAndGet(verdicts.get(index).getTimestamp(), Math::max);
         StoredTransaction original = remaining.get(index);
-        listener.onOutcome(
-            getOutcome(original, verdicts.get(index)), original, verdicts.get(index));
+        reportOutcome(getOutcome(original, verdicts.get(index)), original, verdicts.get(index));
       }
       remaining.subList(0, verdicts.size()).clear();
     }
@@ -134,13 +157,24 @@ public record TailReplayer(
         BackupRequest.newBuilder()
             .setEpoch(epochs.getCurrent())
             .setFirstTimestamp(epochs.getFirstTimestamp())
-            .setReplayedThrough(replayedThrough.get())
+            .setReplayedThrough(progress.replayedThrough)
+            .setHasCompletePast(hasCompletePast(transactions.getLast().getVerdict()))
             .addAllTailOrigins(laterOrigins)
             .setReplayPage(BackupFormat.encodeChunkPage(part.build()));
     return awaiter
         .await(client.callFirstShard(BackupClient.FIRST_KEY, request))
         .response()
         .getVerdictsList();
+  }
+
+  private void reportOutcome(Outcome outcome, StoredTransaction original, Verdict verdict) {
+    progress.addOutcome(outcome, verdict);
+    listener.onOutcome(outcome, original, verdict);
+  }
+
+  private boolean hasCompletePast(Verdict original) {
+    return original.getTimestamp() <= progress.completeThrough
+        && original.getEpoch() == epochs.getState().getOriginsList().getLast().getParentEpoch();
   }
 
   private boolean isExcluded(StoredTransaction stored) {

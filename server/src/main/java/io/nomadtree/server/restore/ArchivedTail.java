@@ -11,6 +11,7 @@ import java.util.function.Consumer;
 /**
  * The archived transactions above a cut.
  *
+ * @param completeThrough up to which it has every commit of the cut's epoch, or 0
  * @param logs from the epoch of the cut on. Each counts up to where the next epoch continues it
  * @param laterOrigins of the epochs after the cut's
  * @param idempotencySecret what the IDs of the transactions derive from, or empty if the tail has
@@ -18,10 +19,11 @@ import java.util.function.Consumer;
  */
 public record ArchivedTail(
     long cut,
+    long completeThrough,
     List<RestorePlan.EpochLog> logs,
     List<EpochOrigin> laterOrigins,
     ByteString idempotencySecret) {
-  static final ArchivedTail EMPTY = new ArchivedTail(0, List.of(), List.of(), ByteString.EMPTY);
+  static final ArchivedTail EMPTY = new ArchivedTail(0, 0, List.of(), List.of(), ByteString.EMPTY);
 
   /** Passes on the chunks with a verdict above the cut, ascending by their last verdict. */
   public void readChunks(ArchiveReader reader, Consumer<StoredChunk> consumer) {

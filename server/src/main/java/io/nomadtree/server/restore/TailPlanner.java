@@ -77,7 +77,8 @@ final class TailPlanner {
     List<RestorePlan.EpochLog> logs = new ArrayList<>(branch.logs);
     List<EpochOrigin> origins = new ArrayList<>(branch.origins);
     addEpochsWithoutRound(logs, origins);
-    return new ArchivedTail(cutLog.cut(), logs, origins, findSecret(logs));
+    long completeThrough = problems.isEmpty() ? wholeLogs.getFirst().end().getTimestamp() : 0;
+    return new ArchivedTail(cutLog.cut(), completeThrough, logs, origins, findSecret(logs));
   }
 
   /** Counts the verdicts above the cut on all branches. {@link #getProblems} can hide others. */

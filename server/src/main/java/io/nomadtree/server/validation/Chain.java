@@ -229,7 +229,15 @@ public final class Chain {
 
   /** Returns whether the current operation may commit because another has had its effect. */
   boolean acceptsRepetition() {
-    return recoveredWork == null && !isReplayed();
+    return hasOriginalTree() || (recoveredWork == null && !isReplayed());
+  }
+
+  /**
+   * Returns whether a restore replays the current transaction on the tree of its first commit. Each
+   * guard that compares with the author's view has passed on that tree.
+   */
+  boolean hasOriginalTree() {
+    return recoveredWork != null && recoveredWork.hasCompletePast() && lastUnrepeatedLink == null;
   }
 
   /** Returns the lowest base of the current transaction and of the work that hid values from it. */

@@ -17,7 +17,9 @@ record ChildrenGuard(TreeFacts tree, Chain chain, AuthorHistory author, NodeReso
     NodeId parent = NodeId.of(expect.getNode());
     resolver.requireLive(parent, Grants.Right.READ);
     ByteString observedHash = expect.getObservedHash();
-    if (!observedHash.isEmpty() && observedHash.equals(tree.hashChildren(parent))) {
+    if (observedHash.isEmpty()
+        ? chain.hasOriginalTree()
+        : observedHash.equals(tree.hashChildren(parent))) {
       return;
     }
 

@@ -37,6 +37,19 @@ record DiscardGuard(
   record Observed(ByteString hash, List<ByteString> nodes, Coverage coverage) {}
 
   void checkSubtree(NodeId root, Observed observed) {
+    if (chain.hasOriginalTree()) {
+      if (!wasObserved(root, observed.hash(), Coverage.COVERAGE_UNSPECIFIED)) {
+        chain.addUnobserved();
+      }
+    } else {
+      requireSubtreeShown(root, observed);
+    }
+    if (access.isLimitedToOwnWrites()) {
+      author.requireOwnWrites(listFacts(readFacts(tree.getSubtree(root, 0))));
+    }
+  }
+
+  private void requireSubtreeShown(NodeId root, Observed observed) {
     try {
 
       // A failed or mispredicted operation can have hidden a fact that nobody has written since.
@@ -59,10 +72,6 @@ record DiscardGuard(
       if (!hasHash(root, observed.hash())) {
         throw failure;
       }
-    }
-
-    if (access.isLimitedToOwnWrites()) {
-      author.requireOwnWrites(listFacts(readFacts(tree.getSubtree(root, 0))));
     }
   }
 
@@ -141,8 +150,10 @@ record DiscardGuard(
   void checkPlan(MergePlan plan, DiscardedFacts discarded, Observed observed) {
     if (!matchesHash(discarded, observed.hash())) {
 
-      requireListedNamesakes(plan, discarded, observed);
-      requireShown(plan.pairs().getFirst().source(), discarded, observed);
+      if (!chain.hasOriginalTree()) {
+        requireListedNamesakes(plan, discarded, observed);
+        requireShown(plan.pairs().getFirst().source(), discarded, observed);
+      }
       chain.addUnobserved();
     }
 

@@ -82,7 +82,7 @@ final class EndingGuards {
     effects.lockStructure(node);
     Header end = resolver.findEnd(node, Grants.Right.WRITE, "");
     if (end == null) {
-      if (delete.getRejectsMergeSurvivors()) {
+      if (delete.getRejectsMergeSurvivors() && !chain.hasOriginalTree()) {
         rejectMergeSurvivors(node);
       }
       endSubtree(

@@ -6,6 +6,7 @@ import io.nomadtree.core.Values;
 import io.nomadtree.core.codec.DecodedOperation;
 import io.nomadtree.protocol.GuardFailure;
 import io.nomadtree.protocol.OperationKind;
+import io.nomadtree.protocol.Stamp;
 import io.nomadtree.protocol.Value;
 import io.nomadtree.server.auth.Grants;
 import io.nomadtree.server.shard.TextDigests;
@@ -168,7 +169,7 @@ record FieldGuards(
   private Cell resolveCell(DecodedOperation.FieldAccess field) {
     Grants.Right right = getRight(field);
     if (field.validFrom() != 0
-        && resolver.requireLive(field.node(), right).creator().timestamp() != field.validFrom()) {
+        && !hasTimestamp(resolver.requireLive(field.node(), right).creator(), field.validFrom())) {
       throw FailedGuard.ofEndedNode(field.node());
     }
     if (field.kind() == OperationKind.ADD || !field.otherwise().isEmpty()) {
@@ -176,6 +177,12 @@ record FieldGuards(
     }
     resolver.requireLive(field.node(), right);
     return new Cell(field.node(), field.field());
+  }
+
+  /** Recovered work knows a commit that a restore has repeated by its first timestamp. */
+  private boolean hasTimestamp(Writer writer, long timestamp) {
+    Stamp stamp = chain.getRecoveredWork() == null ? null : writer.stamp();
+    return writer.timestamp() == timestamp || (stamp != null && stamp.getOrigin() == timestamp);
   }
 
   private void runFallback(List<DecodedOperation.FieldAccess> otherwise, Writer writer) {

@@ -18,10 +18,17 @@ import java.util.Set;
  * @param base that of the attempt which has the claim, as its device sent it
  * @param cut the last timestamp that the current history shares with that of its author
  * @param isExactOrder whether a restore replays it after all surviving work that preceded it
+ * @param hasCompletePast whether that replay has repeated every commit before its upload
  * @param isOrderUnknown whether it has waited since a release before 0.3.0, which stamped no resend
  */
 public record RecoveredWork(
-    Claim claim, Stamp stamp, long base, long cut, boolean isExactOrder, boolean isOrderUnknown) {
+    Claim claim,
+    Stamp stamp,
+    long base,
+    long cut,
+    boolean isExactOrder,
+    boolean hasCompletePast,
+    boolean isOrderUnknown) {
   private static final Set<OperationKind> EDIT_KINDS =
       Set.of(OperationKind.SET, OperationKind.REPOINT, OperationKind.MOVE, OperationKind.RENAME);
 

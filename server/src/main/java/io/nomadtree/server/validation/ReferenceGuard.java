@@ -34,10 +34,12 @@ record ReferenceGuard(TreeFacts tree, FactHistory history, Chain chain, AuthorHi
    */
   void check(Function<ListSelection, TreeFacts.References> reader, Predicate<NodeId> isDiscarded) {
     RecoveredWork recovered = chain.getRecoveredWork();
-    if (recovered != null
-        && recovered.isExactOrder()
-        && chain.getCurrentOperation().kind() == OperationKind.MERGE) {
-      // Each stored reference had preceded its first commit too, and will lead to the survivor.
+    boolean isTailMerge =
+        recovered != null
+            && recovered.isExactOrder()
+            && chain.getCurrentOperation().kind() == OperationKind.MERGE;
+    // If a lost commit has removed a reference to a merged node, that leads to the survivor.
+    if (chain.hasOriginalTree() || isTailMerge) {
       return;
     }
     ListSelection selection = ListSelection.NEWEST_REFERENCES;

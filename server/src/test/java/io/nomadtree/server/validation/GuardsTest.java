@@ -371,7 +371,13 @@ class GuardsTest {
     Stamp stamp = Stamp.newBuilder().setHomeKey(rep.homeKey).setSequence(++clock).build();
     rep.recoveredWork =
         new RecoveredWork(
-            Claim.getDefaultInstance(), stamp, cut, cut, /* isExactOrder= */ false, isOrderUnknown);
+            Claim.getDefaultInstance(),
+            stamp,
+            cut,
+            cut,
+            /* isExactOrder= */ false,
+            /* hasCompletePast= */ false,
+            isOrderUnknown);
 
     rep.commit(add(bolt, -1).setIsReplayed(true));
     Verdict sale = rep.decide(add(acme, -1).setIsReplayed(true));

@@ -79,7 +79,13 @@ final class TailOperator {
                     .setTimestamp(backup.timestamp()))
             .build());
     backup.pages().forEach(page -> loader.getAwaiter().await(loader.sendPage(page)));
-    return beginReplay(loader, backup.horizon(), backup.timestamp(), List.of(), Set.of());
+    return beginReplay(
+        loader,
+        backup.horizon(),
+        backup.timestamp(),
+        /* completeThrough= */ 0,
+        List.of(),
+        Set.of());
   }
 
   EpochOrigin restoreSalvage(Salvaged salvaged) {
@@ -103,6 +109,7 @@ final class TailOperator {
             loader,
             plan.base().getHorizon(),
             plan.lostCeiling(),
+            plan.tail().completeThrough(),
             plan.tail().laterOrigins(),
             excludedIds);
     plan.tail().readChunks(operator.getReader(), replayer::replayChunk);
@@ -113,6 +120,7 @@ final class TailOperator {
       BackupLoader loader,
       long horizon,
       long lostCeiling,
+      long completeThrough,
       List<EpochOrigin> laterOrigins,
       Set<TransactionId> excludedIds) {
 
@@ -120,6 +128,7 @@ final class TailOperator {
         loader,
         horizon,
         lostCeiling,
+        completeThrough,
         laterOrigins,
         excludedIds,
         (outcome, _, verdict) -> outcomesById.put(verdict.getTransaction(), outcome));
