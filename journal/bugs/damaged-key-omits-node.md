@@ -17,7 +17,7 @@ Damage is then an error, and the next sync downloads the scope again. No format 
 
 A changed ID can be that of an unnamed sibling, whose keys match. A listing therefore rejects a repeated ID, and a lookup by ID checks the neighbors' content in Java, and their order in TypeScript.
 
-Damage to a page's header that lowers its count of cells changes no key, and still hides entries until the check of a sync.
+Damage that [lowers the count of cells](cell-count-hides-nodes.md) in a page changes no key, and has its own check.
 
 ## Rejected
 

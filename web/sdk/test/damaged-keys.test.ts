@@ -16,6 +16,10 @@ import { EncodedNode } from "../src/wire/encoded-node.js";
 const ID_PREFIX = "c5".repeat(19);
 const PARENT_COUNT = 3;
 const NODE_COUNT = 24;
+/** Each B-tree then has several leaves below an interior page. */
+const PAGE_BYTES = 1024;
+/** That of the low byte, in the header of a page. */
+const CELL_COUNT_OFFSET = 4;
 const EARLIER_SCHEMA = `CREATE TABLE nodes (id BLOB PRIMARY KEY, parent BLOB NOT NULL,
     name BLOB NOT NULL, node BLOB NOT NULL, checksum INTEGER NOT NULL) WITHOUT ROWID;
   CREATE INDEX nodes_by_parent ON nodes (parent, name)`;
@@ -56,21 +60,27 @@ function checkReads(path: string): number {
   return failureCount;
 }
 
+function createReplica(format: number, pageBytes = 4096): string {
+  const directory = mkdtempSync(join(tmpdir(), "damaged-keys-"));
+  onTestFinished(() => rmSync(directory, { recursive: true }));
+  const path = join(directory, "nodes.sqlite");
+  const database = new NodeSqlite(path);
+  database.execute(`PRAGMA page_size = ${pageBytes}`);
+  if (format === 4) {
+    database.execute(EARLIER_SCHEMA);
+  } else {
+    new NodeTable(database).createTable();
+  }
+  NODES.forEach((node) => openNodeTable(database).putNode(node));
+  database.close();
+  return path;
+}
+
 // It changes the last byte of each stored ID, and the byte after it, which can begin a name.
 test.each([5, 4])(
   "a read of format %i is right or fails after one bit of a key has changed",
   (format) => {
-    const directory = mkdtempSync(join(tmpdir(), "damaged-keys-"));
-    onTestFinished(() => rmSync(directory, { recursive: true }));
-    const path = join(directory, "nodes.sqlite");
-    const database = new NodeSqlite(path);
-    if (format === 4) {
-      database.execute(EARLIER_SCHEMA);
-    } else {
-      new NodeTable(database).createTable();
-    }
-    NODES.forEach((node) => openNodeTable(database).putNode(node));
-    database.close();
+    const path = createReplica(format);
     const intact = readFileSync(path);
     expect(checkReads(path)).toBe(0);
 
@@ -90,5 +100,27 @@ test.each([5, 4])(
       }
     }
     expect(failureCount).toBeGreaterThan(0);
+  },
+);
+
+test.each([5, 4])(
+  "a read of format %i is right or fails after the cell count of a page has changed",
+  (format) => {
+    const path = createReplica(format, PAGE_BYTES);
+    const intact = readFileSync(path);
+    expect(intact.length / PAGE_BYTES).toBeGreaterThanOrEqual(7);
+
+    for (
+      let offset = PAGE_BYTES + CELL_COUNT_OFFSET;
+      offset < intact.length;
+      offset += PAGE_BYTES
+    ) {
+      for (let bit = 0; bit < 5; bit++) {
+        const damaged = Buffer.from(intact);
+        damaged.writeUInt8(intact.readUInt8(offset) ^ (1 << bit), offset);
+        writeFileSync(path, damaged);
+        expect(checkReads(path)).toBeGreaterThan(0);
+      }
+    }
   },
 );

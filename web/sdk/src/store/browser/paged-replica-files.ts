@@ -47,6 +47,7 @@ export class PagedReplicaFiles implements ReplicaFiles {
     }
     return {
       database,
+      hasPageChecksums: true,
       update: (nextWrite) =>
         this.#connect(pages.fork(), nextWrite).catch(async (error: unknown) => {
           // It only frees space, and the first failure is the cause.

@@ -79,6 +79,28 @@ export class NodeTable {
   }
 
   /**
+   * Throws unless both B-trees have as many entries. Damage that lowers a page's count of cells hides
+   * entries, and leaves their neighbors intact. It reads each page, but no row.
+   */
+  checkEntryCounts(): void {
+    let rows;
+    try {
+      // SQLite counts the smallest B-tree, unless the statement excludes the indexes.
+      rows = this.database.query(`SELECT 1
+        WHERE (SELECT count(*) FROM nodes NOT INDEXED) <> (SELECT count(*) FROM nodes)`);
+    } catch (error) {
+      // That page fails the reads that need it, and the others still work.
+      if (error instanceof SqliteError && error.isDamage) {
+        return;
+      }
+      throw error;
+    }
+    if (rows.length > 0) {
+      throw createDamageError();
+    }
+  }
+
+  /**
    * Returns up to `maxCount` nodes in the order of their IDs, and checks their index entries too.
    *
    * @param lastId the nodes follow it. Empty for the first node

@@ -22,6 +22,9 @@ export interface ReplicaFile {
   /** For reads only. */
   readonly database: SqlDatabase;
 
+  /** Whether a read of a damaged page always fails. SQLite's own files have no checksums. */
+  readonly hasPageChecksums?: boolean;
+
   /**
    * Makes the next version durable, and returns it. This one stays readable until it is closed, but
    * `ReplicaFiles.open` can then return the next one for its ID.

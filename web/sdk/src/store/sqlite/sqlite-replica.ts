@@ -24,6 +24,7 @@ export class SqliteReplica implements Replica {
   #file: ReplicaFile;
   #openedTable: NodeTable | undefined;
   #isClosed = false;
+  #hasCheckedEntryCounts = false;
   /** The check begins anywhere, so that short runs of a program reach all nodes too. */
   readonly #firstVerifiedId = formatKey(drawKey());
   #verification: { lastId: string; hasWrapped: boolean } | undefined = {
@@ -47,7 +48,7 @@ export class SqliteReplica implements Replica {
   findNode(id: NodeId): EncodedNode | undefined {
     const node = this.#read(() => this.#table.findNode(id));
     if (!node) {
-      this.#read(() => this.#table.checkAbsentNode(id));
+      this.#checkAbsence(() => this.#table.checkAbsentNode(id));
     }
     return node ?? (id === ROOT_ID ? EMPTY_ROOT : undefined);
   }
@@ -55,20 +56,20 @@ export class SqliteReplica implements Replica {
   findChild(parent: NodeId, name: string): EncodedNode | undefined {
     const child = this.#read(() => this.#table.findChild(parent, name));
     if (!child && name !== "") {
-      this.#read(() => this.#table.checkAbsentChild(parent, name));
+      this.#checkAbsence(() => this.#table.checkAbsentChild(parent, name));
     }
     return child;
   }
 
   getChildren(parent: NodeId): Iterable<EncodedNode> {
     const children = this.#read(() => this.#table.getChildren(parent));
-    this.#read(() => this.#table.checkChildCount(parent, children.length));
+    this.#checkAbsence(() => this.#table.checkChildCount(parent, children.length));
     return children;
   }
 
   countChildren(parent: NodeId): number {
     const count = this.#read(() => this.#table.countChildren(parent));
-    this.#read(() => this.#table.checkChildCount(parent, count));
+    this.#checkAbsence(() => this.#table.checkChildCount(parent, count));
     return count;
   }
 
@@ -135,7 +136,21 @@ export class SqliteReplica implements Replica {
   }
 
   #listNodes(lastId: string, maxCount: number): EncodedNode[] {
+    this.#checkEntryCounts();
     return this.#read(() => this.#table.listNodes(lastId, maxCount));
+  }
+
+  /** Throws if damage can have hidden a node from the read that `checkNeighbors` follows. */
+  #checkAbsence(checkNeighbors: () => void): void {
+    this.#read(checkNeighbors);
+    this.#checkEntryCounts();
+  }
+
+  #checkEntryCounts(): void {
+    if (!this.#hasCheckedEntryCounts && !this.#file.hasPageChecksums) {
+      this.#read(() => this.#table.checkEntryCounts());
+      this.#hasCheckedEntryCounts = true;
+    }
   }
 
   #read<T>(read: () => T): T {

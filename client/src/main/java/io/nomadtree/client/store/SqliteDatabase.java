@@ -44,6 +44,7 @@ final class SqliteDatabase implements AutoCloseable {
   private boolean hasCommitInDoubt;
 
   private Runnable readCheck = () -> {};
+  private @Nullable HiddenNodes hiddenNodes;
 
   SqliteDatabase(Path file) {
     this(file, "WAL");
@@ -253,6 +254,14 @@ final class SqliteDatabase implements AutoCloseable {
     String sql = "PRAGMA integrity_check(" + table + ")";
     return readIntact(() -> "ok".equals(queryFirst(sql, row -> row.getString(1))) ? table : null)
         != null;
+  }
+
+  /** The first call on this connection reads all pages of the table {@code nodes}. */
+  HiddenNodes getHiddenNodes() {
+    if (hiddenNodes == null) {
+      hiddenNodes = HiddenNodes.find(this);
+    }
+    return hiddenNodes;
   }
 
   /** Returns null if {@code read} meets damage or returns null, twice, on a disk that works. */

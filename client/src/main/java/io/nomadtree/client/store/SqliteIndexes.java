@@ -96,7 +96,8 @@ final class SqliteIndexes {
   }
 
   private static Loaded loadIndex(SqliteDatabase database, Definition definition) {
-    if (!isStored(database, definition)) {
+    // A row that the log has lost would leave the index out of date.
+    if (!isStored(database, definition) || !database.isIntact("index_changes")) {
       return buildIndex(database, definition);
     }
     String sql = "SELECT entries FROM child_indexes WHERE name = ?";

@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  * The {@code nodes} table of a {@link SqliteStore}: one row for each node.
  *
  * <p>SQLite has no checksums. A damaged key misleads a search or ends a scan early, and either then
- * stops next to that key. So a read that can have missed a node also checks its two neighbors.
+ * stops next to that key. So a read that can have missed a node also checks its two neighbors, and
+ * the {@link HiddenNodes}.
  */
 final class SqliteReplica implements ReplicaWriter {
   /** An entry without a row gives null, instead of being left out. */
@@ -75,6 +76,7 @@ final class SqliteReplica implements ReplicaWriter {
             key);
     if (node == null) {
       database.query(ID_NEIGHBORS, row -> checkEntry(hasIntactKeys(row)), key, 0);
+      database.getHiddenNodes().checkNoneMatches(hidden -> hidden.getId().equals(id.toBytes()));
     }
     return node;
   }
@@ -93,6 +95,11 @@ final class SqliteReplica implements ReplicaWriter {
             name);
     if (child == null) {
       database.query(NAME_NEIGHBORS, row -> checkEntry(row.getBoolean(1)), key, 0, name);
+      database
+          .getHiddenNodes()
+          .checkNoneMatches(
+              hidden ->
+                  hidden.getParent().equals(parent.toBytes()) && hidden.getName().equals(name));
     }
     return child;
   }
@@ -108,6 +115,9 @@ final class SqliteReplica implements ReplicaWriter {
             row -> checkNode(parseChild(row, parent), found -> ids.add(found.getId())),
             key);
     database.query(PARENT_NEIGHBORS, row -> checkEntry(row.getBoolean(1)), key, children.size());
+    database
+        .getHiddenNodes()
+        .checkNoneMatches(hidden -> hidden.getParent().equals(parent.toBytes()));
     return children;
   }
 

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.protocol.Node;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -23,21 +24,18 @@ final class SqliteReplicaTest {
   private static final String ID_PREFIX = "c5".repeat(NodeId.BYTE_COUNT - 1);
   private static final int PARENT_COUNT = 3;
   private static final int NODE_COUNT = 24;
+  private static final int PAGE_BYTES = 4096;
+
+  /** That of the low byte, in the header of a page. */
+  private static final int CELL_COUNT_OFFSET = 4;
 
   private int failedReadCount;
 
   /** It changes the last byte of each stored ID, and the byte after it, which can begin a name. */
   @Test
   void readIsRightOrFailsAfterOneBitOfAKeyHasChanged(@TempDir Path directory) throws IOException {
-    List<Node> nodes = new ArrayList<>();
-    for (int index = 0; index < NODE_COUNT; index++) {
-      nodes.add(createNode(index));
-    }
     Path file = directory.resolve("replica.sqlite");
-    try (SqliteDatabase database = SqliteDatabase.createUnlogged(file)) {
-      new SqliteReplica(database).createTable();
-      new SqliteReplica(database).putNodes(nodes);
-    }
+    List<Node> nodes = createReplica(file, NODE_COUNT);
     byte[] intact = Files.readAllBytes(file);
     checkReads(file, nodes);
     assertThat(failedReadCount).isZero();
@@ -56,6 +54,75 @@ final class SqliteReplicaTest {
     assertThat(failedReadCount).isPositive();
   }
 
+  /** Both B-trees have several leaves below an interior page. */
+  @Test
+  void readIsRightOrFailsAfterTheCellCountOfAPageHasChanged(@TempDir Path directory)
+      throws IOException {
+    Path file = directory.resolve("replica.sqlite");
+    List<Node> nodes = createReplica(file, 200);
+    byte[] intact = Files.readAllBytes(file);
+
+    for (int offset = PAGE_BYTES + CELL_COUNT_OFFSET;
+        offset < intact.length;
+        offset += PAGE_BYTES) {
+      for (int bit = 0; bit < 7; bit++) {
+        byte[] damaged = intact.clone();
+        damaged[offset] = (byte) (damaged[offset] ^ (1 << bit));
+        Files.write(file, damaged);
+        checkReads(file, nodes);
+      }
+    }
+    assertThat(failedReadCount).isPositive();
+  }
+
+  @Test
+  void hiddenEntryFailsOnlyTheReadsThatNeedIt(@TempDir Path directory) throws IOException {
+    Path file = directory.resolve("replica.sqlite");
+    List<Node> nodes = createReplica(file, NODE_COUNT);
+    byte[] content = Files.readAllBytes(file);
+    // The third page is the index.
+    content[2 * PAGE_BYTES + CELL_COUNT_OFFSET]--;
+    Files.write(file, content);
+
+    checkReads(file, nodes);
+
+    // These are the listing of the node's parent, and the lookup of its name.
+    assertThat(failedReadCount).isEqualTo(2);
+  }
+
+  @Test
+  void rebuildsAChildIndexWhoseLogHasLostARow(@TempDir Path directory) throws IOException {
+    Path file = directory.resolve("replica.sqlite");
+    createReplica(file, 0);
+    List<Node> children = new ArrayList<>();
+    for (int index = 0; index < 300; index++) {
+      byte[] id = ByteBuffer.allocate(NodeId.BYTE_COUNT).putInt(index + 1).array();
+      children.add(createNode(0).toBuilder().setId(ByteString.copyFrom(id)).clearName().build());
+    }
+    List<Integer> logPages;
+    try (SqliteDatabase database = SqliteDatabase.createUnlogged(file)) {
+      new SqliteReplica(database).putNodes(children.subList(0, 298));
+      new SqliteIndexes().getIndex(database, NodeId.ROOT, List.of("price"));
+      new SqliteReplica(database).putNodes(children.subList(298, 300));
+      logPages =
+          database.query(
+              "SELECT rootpage FROM sqlite_schema WHERE tbl_name = 'index_changes'",
+              row -> row.getInt(1));
+    }
+    byte[] intact = Files.readAllBytes(file);
+
+    for (int page : logPages) {
+      byte[] damaged = intact.clone();
+      damaged[(page - 1) * PAGE_BYTES + CELL_COUNT_OFFSET] = 1;
+      Files.write(file, damaged);
+      try (SqliteDatabase database = SqliteDatabase.createUnlogged(file)) {
+        SqliteIndexes indexes = new SqliteIndexes();
+        checkRead(
+            () -> indexes.getIndex(database, NodeId.ROOT, List.of("price")).getEntryCount(), 300);
+      }
+    }
+  }
+
   @Test
   void findsAnIdAbsentBesideANodeWhoseValueIsDamaged(@TempDir Path directory) {
     try (SqliteDatabase database = SqliteDatabase.createUnlogged(directory.resolve("replica"))) {
@@ -68,6 +135,18 @@ final class SqliteReplicaTest {
       assertThat(failedReadCount).isOne();
       assertThat(replica.findNode(createId(1))).isNull();
     }
+  }
+
+  private static List<Node> createReplica(Path file, int nodeCount) {
+    List<Node> nodes = new ArrayList<>();
+    for (int index = 0; index < nodeCount; index++) {
+      nodes.add(createNode(index));
+    }
+    try (SqliteDatabase database = SqliteDatabase.createUnlogged(file)) {
+      new SqliteReplica(database).createTable();
+      new SqliteReplica(database).putNodes(nodes);
+    }
+    return nodes;
   }
 
   private void checkReads(Path file, List<Node> nodes) {
@@ -84,7 +163,7 @@ final class SqliteReplicaTest {
           checkRead(() -> replica.findChild(NodeId.of(node.getParent()), node.getName()), node);
         }
       }
-      checkRead(() -> replica.findNode(createId(NODE_COUNT)), null);
+      checkRead(() -> replica.findNode(createId(nodes.size())), null);
     }
   }
 
