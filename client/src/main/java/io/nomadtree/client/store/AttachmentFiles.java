@@ -125,11 +125,13 @@ final class AttachmentFiles implements AttachmentStorage {
   public void deleteAttachment(String key) {
     for (String extension : List.of("record", "partial", "content")) {
       File file = getFile(key, extension);
-      if (!file.delete() && file.exists()) {
-        throw new StoreException("cannot delete " + file, null);
+      try {
+        Files.deleteIfExists(file.toPath());
+      } catch (IOException e) {
+        throw new StoreException("cannot delete " + file + ": " + e, e);
       }
     }
-    if (Files.isDirectory(directory)) {
+    if (!Files.notExists(directory)) {
       StoreFiles.syncDirectory(directory);
     }
   }

@@ -65,6 +65,16 @@ final class MainSchema {
         pages.resetFirstPage(FORMAT_VERSION);
       }
     }
+    try {
+      return new SqliteDatabase(file);
+    } catch (StoreException e) {
+      if (e.getKind() != StoreException.Kind.DAMAGED) {
+        throw e;
+      }
+      try (SqlitePages pages = new SqlitePages(file)) {
+        pages.moveToCopy(FORMAT_VERSION);
+      }
+    }
     return new SqliteDatabase(file);
   }
 
@@ -217,6 +227,9 @@ final class MainSchema {
 
   boolean hasFileWithPrefix(String prefix) {
     String[] names = directory.toFile().list((parent, name) -> name.startsWith(prefix));
-    return names != null && names.length > 0;
+    if (names == null) {
+      throw new StoreException("cannot list store directory " + directory, null);
+    }
+    return names.length > 0;
   }
 }

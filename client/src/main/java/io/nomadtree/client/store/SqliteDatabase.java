@@ -104,7 +104,7 @@ final class SqliteDatabase implements AutoCloseable {
     }
     // SQLite does not sync the truncation. It holds no lock on this file, which a close would drop.
     Path log = file.resolveSibling(file.getFileName() + "-wal");
-    if (Files.exists(log)) {
+    if (!Files.notExists(log)) {
       StoreFiles.syncFile(log, StandardOpenOption.WRITE);
     }
   }

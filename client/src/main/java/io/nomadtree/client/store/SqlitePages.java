@@ -1,6 +1,7 @@
 package io.nomadtree.client.store;
 
 import java.io.EOFException;
+import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.math.BigInteger;
@@ -9,8 +10,11 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -41,11 +45,17 @@ final class SqlitePages implements AutoCloseable {
    */
   private static final String OUTAGE_MARKER_NAME = "read-outage";
 
+  private static final String COPY_NAME = "repaired.sqlite";
+
   /** A longer failure counts as bad sectors, however many pages it affects. */
   private static final long MAX_OUTAGE_MILLIS = 10 * 60_000;
 
   private final Path path;
   private @Nullable RandomAccessFile file;
+
+  /** It identifies {@link #file}, which the repair of another process can replace. */
+  private @Nullable Object fileKey;
+
   private boolean hasCheckedAllPages;
 
   SqlitePages(Path path) {
@@ -61,6 +71,55 @@ final class SqlitePages implements AutoCloseable {
     if (!isReadable(0) && !hasOutageExpired()) {
       throw new StoreException("cannot read " + path, null);
     }
+    try {
+      lockFile();
+      // A single page would be that of a new database.
+      long pageCount = Math.max(2, (getFile().length() + PAGE_BYTES - 1) / PAGE_BYTES);
+      getFile().setLength(pageCount * PAGE_BYTES);
+      getFile().seek(0);
+      getFile().write(createFirstPage(userVersion));
+      getFile().getFD().sync();
+    } catch (IOException e) {
+      throw new StoreException(StoreException.Kind.NO_SPACE, "cannot repair " + path + ": " + e, e);
+    }
+  }
+
+  /**
+   * As {@link #resetFirstPage}, in a copy that replaces the file, for a sector that a write has not
+   * repaired. It throws unless all other pages are readable, because the copy would lose them.
+   */
+  void moveToCopy(int userVersion) {
+    Path copy = path.resolveSibling(COPY_NAME);
+    try {
+      lockFile();
+      try (FileOutputStream output = new FileOutputStream(copy.toFile())) {
+        output.write(createFirstPage(userVersion));
+        for (long start = PAGE_BYTES, end = readFileSize(); start < end; start += PAGE_BYTES) {
+          output.write(readOnce(start, PAGE_BYTES).array());
+        }
+        output.getFD().sync();
+        Files.move(copy, path, StandardCopyOption.ATOMIC_MOVE);
+      } finally {
+        Files.deleteIfExists(copy);
+      }
+    } catch (IOException e) {
+      throw new StoreException(StoreException.Kind.NO_SPACE, "cannot copy " + path + ": " + e, e);
+    }
+    StoreFiles.syncDirectory(path.toAbsolutePath().getParent());
+  }
+
+  /** Another process can have repaired and opened the file. Closing it releases this lock. */
+  private void lockFile() throws IOException {
+    if (getFile().getChannel().tryLock() == null || !Objects.equals(fileKey, readFileKey())) {
+      throw new StoreException("store " + path + " is already open in another process", null);
+    }
+  }
+
+  private @Nullable Object readFileKey() throws IOException {
+    return Files.readAttributes(path, BasicFileAttributes.class).fileKey();
+  }
+
+  private static byte[] createFirstPage(int userVersion) {
     // The offsets are those of https://sqlite.org/fileformat.html. The page count 0 is unknown.
     ByteBuffer page = ByteBuffer.allocate(PAGE_BYTES).put(MAGIC).put((byte) 0);
     page.putChar((char) PAGE_BYTES)
@@ -68,20 +127,7 @@ final class SqlitePages implements AutoCloseable {
     page.putInt(44, /* schema format */ 4).putInt(56, /* UTF-8 */ 1).putInt(60, userVersion);
     page.putInt(68, /* application ID */ userVersion);
     page.put(FILE_HEADER_BYTES, TABLE_LEAF_TYPE).putChar(FILE_HEADER_BYTES + 5, (char) PAGE_BYTES);
-    try {
-      // Another process can have repaired and opened the file. Closing it releases this lock.
-      if (getFile().getChannel().tryLock() == null) {
-        throw new StoreException("store " + path + " is already open in another process", null);
-      }
-      // A single page would be that of a new database.
-      long pageCount = Math.max(2, (getFile().length() + PAGE_BYTES - 1) / PAGE_BYTES);
-      getFile().setLength(pageCount * PAGE_BYTES);
-      getFile().seek(0);
-      getFile().write(page.array());
-      getFile().getFD().sync();
-    } catch (IOException e) {
-      throw new StoreException(StoreException.Kind.NO_SPACE, "cannot repair " + path + ": " + e, e);
-    }
+    return page.array();
   }
 
   /**
@@ -90,7 +136,7 @@ final class SqlitePages implements AutoCloseable {
    * for {@link #MAX_OUTAGE_MILLIS}.
    */
   void checkReadable() {
-    long pageCount = hasCheckedAllPages ? 0 : path.toFile().length() / PAGE_BYTES;
+    long pageCount = hasCheckedAllPages ? 0 : readFileSize() / PAGE_BYTES;
     long failureCount = LongStream.range(0, pageCount).filter(index -> !isReadable(index)).count();
     if (!isReadable(0) || (failureCount > Math.max(2, pageCount / 4) && !hasOutageExpired())) {
       throw new StoreException("cannot read " + path, null);
@@ -103,8 +149,10 @@ final class SqlitePages implements AutoCloseable {
     hasCheckedAllPages = true;
   }
 
-  void deleteOutageMarker() {
+  /** A kill during {@link #moveToCopy} leaves a copy of the outbox. */
+  void deleteRepairFiles() {
     path.resolveSibling(OUTAGE_MARKER_NAME).toFile().delete();
+    path.resolveSibling(COPY_NAME).toFile().delete();
   }
 
   /** Creates the marker if it is missing. */
@@ -116,6 +164,15 @@ final class SqlitePages implements AutoCloseable {
       return Math.abs(System.currentTimeMillis() - startMillis) > MAX_OUTAGE_MILLIS;
     } catch (IOException e) {
       return false;
+    }
+  }
+
+  /** {@code File.length} would report a failure as an empty file, which has no rows to recover. */
+  private long readFileSize() {
+    try {
+      return Files.size(path);
+    } catch (IOException e) {
+      throw new StoreException("cannot read the size of " + path + ": " + e, e);
     }
   }
 
@@ -133,7 +190,8 @@ final class SqlitePages implements AutoCloseable {
    * a {@code byte[]}. A row can be damaged, deleted or repeated.
    */
   void forEachRow(RowConsumer consumer) {
-    for (long start = PAGE_BYTES; start < path.toFile().length(); start += PAGE_BYTES) {
+    long fileSize = readFileSize();
+    for (long start = PAGE_BYTES; start < fileSize; start += PAGE_BYTES) {
       try {
         ByteBuffer page = readBytes(start, PAGE_BYTES);
         byte[] bytes = new byte[PAGE_BYTES];
@@ -144,7 +202,7 @@ final class SqlitePages implements AutoCloseable {
                 && page.getChar(offset) > offset
                 && page.getChar(offset) < PAGE_BYTES;
             offset += Character.BYTES) {
-          readCell(bytes, page.getChar(offset), consumer);
+          readCell(bytes, page.getChar(offset), fileSize, consumer);
         }
       } catch (IOException e) {
         // The pages after a bad sector can be readable.
@@ -163,12 +221,12 @@ final class SqlitePages implements AutoCloseable {
     }
   }
 
-  private void readCell(byte[] page, int offset, RowConsumer consumer) {
+  private void readCell(byte[] page, int offset, long fileSize, RowConsumer consumer) {
     try {
       ByteBuffer cell = ByteBuffer.wrap(page, offset, page.length - offset);
       long size = readVarint(cell);
       long rowId = readVarint(cell);
-      if (size <= 0 || size > Math.min(getFile().length(), Integer.MAX_VALUE)) {
+      if (size <= 0 || size > Math.min(fileSize, Integer.MAX_VALUE)) {
         return;
       }
       byte[] row = readPayload(cell, (int) size, page.length);
@@ -255,6 +313,7 @@ final class SqlitePages implements AutoCloseable {
 
   private RandomAccessFile getFile() throws IOException {
     if (file == null) {
+      fileKey = readFileKey();
       file = new RandomAccessFile(path.toFile(), "rw");
     }
     return file;

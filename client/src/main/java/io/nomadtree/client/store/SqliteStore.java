@@ -121,7 +121,7 @@ public final class SqliteStore implements DeviceStore {
     }
     outbox.addMissingChecksums();
     schema.createMarker();
-    mainPages.deleteOutageMarker();
+    mainPages.deleteRepairFiles();
     if (isDatabaseLost) {
       throw new StoreException(
           StoreException.Kind.DAMAGED,

@@ -23,7 +23,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Another process uses a store, while strace fails its system calls from some call on. */
 @Tag("slow")
@@ -129,9 +128,10 @@ class FailingDiskTest {
 
   /** SQLite's second read is that of the rewritten header. */
   @Test
-  @ExpectedToFail("The repair rewrites the first page in place")
   void opensIfTheFirstPageStillFailsAfterItsRewrite() throws Exception {
-    saveEntries();
+    List<OutboxEntry> expected = saveEntries();
+    Path file = directory.resolve(SqliteStore.FILE_NAME);
+    Object formerInode = Files.getAttribute(file, "unix:ino");
     String[] injections = {
       "--inject=read:error=EIO:when=1", "--inject=pread64:error=EIO:when=1..2"
     };
@@ -139,6 +139,11 @@ class FailingDiskTest {
     backdateOutageMarker();
 
     assertThat(runSaver(1, SqliteStore.FILE_NAME, injections)).contains("saved");
+
+    assertThat(Files.getAttribute(file, "unix:ino")).isNotEqualTo(formerInode);
+    try (SqliteStore store = SqliteStore.open(directory)) {
+      assertThat(store.readEntries(1, ENTRY_COUNT)).isEqualTo(expected);
+    }
   }
 
   @Test
