@@ -196,6 +196,27 @@ class MembershipCommandsTest {
     assertThat(LocalCluster.open(directory).isRunning(1)).isFalse();
   }
 
+  @Test
+  void electsLeadersAfterThePeerPortsOfAddedNodesHaveChanged() throws IOException {
+    runOnCluster("start", "--nodes=2", "--replicas=2", "--shards=1", "--base-port=0")
+        .assertSuccess();
+    replaceNode(2);
+    runOnCluster("stop").assertSuccess();
+    changePeerPort(3, Ports.findFreeBasePort(1));
+    runOnCluster("start").assertSuccess();
+
+    // Without a founding node, no address is known unless the configuration has it.
+    replaceNode(1);
+    runOnCluster("stop").assertSuccess();
+    int port = Ports.findFreeBasePort(2);
+    JsonNode third = changePeerPort(3, port);
+    changePeerPort(4, port + 1);
+    ObjectNode fourth = (ObjectNode) MAPPER.readTree(getConfigurationFile(4));
+    fourth.putArray("addedNodes").add(third);
+    MAPPER.writeValue(getConfigurationFile(4), fourth);
+    assertThat(runOnCluster("start").assertSuccess()).contains("All shards serve");
+  }
+
   private void startCluster(int nodeCount) {
     runOnCluster("start", "--nodes=" + nodeCount, "--replicas=1", "--shards=1", "--base-port=0")
         .assertSuccess();
