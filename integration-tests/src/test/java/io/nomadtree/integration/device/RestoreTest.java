@@ -242,7 +242,7 @@ class RestoreTest extends RestoreTestBase {
     String timestamp = tree.get("timestamp").asText();
     String epoch = tree.get("epoch").asText();
     assertThat(api.get("/v1/tree", Map.of("node", "/old", "at", timestamp, "epoch", epoch)))
-        .isEqualTo(tree);
+        .isEqualTo(((ObjectNode) tree).<ObjectNode>without("isPartial"));
     assertThatThrownBy(
             () -> api.get("/v1/tree", Map.of("node", "/old", "at", timestamp, "epoch", "1")))
         .hasMessageContaining("of epoch 1, which a restore has lost");
