@@ -32,20 +32,45 @@ class ArchiveLocationTest extends RestoreTestBase {
   }
 
   @Test
-  @ExpectedToFail("the receipts stay in the former location, with the attachments")
   void reportsTheAttachmentsThatAMoveHasLeftBehind() throws Exception {
-    startCluster(createLayout(1, 1), ClusterOrigin.EMPTY);
-    Path photo = Files.writeString(directory.resolve("photo"), "a photo");
-    CommandResult.runCommand(
-            "attachments", "put", "/", "photo", photo, "--cluster", clusterDirectory)
-        .assertSuccess();
+    startWithAttachment();
     Path later = Files.createDirectory(directory.resolve("later"));
 
     setArchive(later);
     restartNode(1);
 
-    waitUntil("a base", () -> verifyArchive(later).output().contains("Verified the archive"));
-    verifyArchive(later).assertFailure(1, "attachments");
+    waitUntil("the loss", () -> verifyArchive(later).errorOutput().contains("attachments: 1"));
+    CommandResult.runCommand(
+            "attachments",
+            "copy",
+            clusterDirectory.resolve("archive"),
+            "--cluster",
+            clusterDirectory)
+        .assertSuccess();
+    assertThat(verifyArchive(later).assertSuccess()).contains("Verified attachments: 1");
+  }
+
+  @Test
+  @ExpectedToFail("the store loses the receipts together with the attachments")
+  void reportsTheAttachmentsOfAnEmptiedArchive() throws Exception {
+    startWithAttachment();
+    Path archive = clusterDirectory.resolve("archive");
+
+    cluster.killNode(1);
+    Files.move(archive, directory.resolve("lost"));
+    Files.createDirectory(archive);
+    cluster.startNode(1);
+
+    waitUntil("a base", () -> verifyArchive(archive).output().contains("Verified the archive"));
+    assertThat(verifyArchive(archive).errorOutput()).contains("attachments: 1");
+  }
+
+  private void startWithAttachment() throws IOException {
+    startCluster(createLayout(1, 1), ClusterOrigin.EMPTY);
+    Path photo = Files.writeString(directory.resolve("photo"), "a photo");
+    CommandResult.runCommand(
+            "attachments", "put", "/", "photo", photo, "--cluster", clusterDirectory)
+        .assertSuccess();
   }
 
   /** The root's leader would replace a missing header, so the store gets a foreign one. */

@@ -65,7 +65,7 @@ public final class ArchivePeers implements Transport.Receiver {
     transport.setReceiver(Transport.Channel.ARCHIVE, this);
   }
 
-  public MarkerUpdater getMarkers() {
+  public CurrentArchive getCurrentArchive() {
     return markers;
   }
 

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * Keeps a node's {@link MoveMarkers marker} in the store that the node uses for as long as the
  * cluster archives to another one. Thread-safe.
  */
-public final class MarkerUpdater {
+final class MarkerUpdater implements CurrentArchive {
   private static final long RETRY_DELAY_MILLIS = 2000;
 
   private final ShardRouter router;
@@ -30,7 +30,7 @@ public final class MarkerUpdater {
     this.store = store;
   }
 
-  /** Yields the archive of the root's shard. */
+  @Override
   public CompletableFuture<ArchiveIdentity> readIdentity() {
     return router
         .callOwner(
@@ -40,7 +40,24 @@ public final class MarkerUpdater {
         .thenApply(response -> response.getInspection().getArchiveIdentity());
   }
 
-  /** Writes or deletes the marker. While the marker exists, the update repeats itself. */
+  @Override
+  public CompletableFuture<Optional<ObjectStore>> findStore() {
+    ObjectStore own = store;
+    return own == null
+        ? CompletableFuture.completedFuture(Optional.empty())
+        : readIdentity()
+            .thenCompose(
+                identity ->
+                    findOwnHeader(own, identity)
+                        .thenApply(
+                            header ->
+                                header
+                                    .filter(
+                                        found -> found.getArchiveId() == identity.getArchiveId())
+                                    .map(_ -> own)));
+  }
+
+  @Override
   public CompletableFuture<Void> updateMarker() {
     ObjectStore own = store;
     return own == null

@@ -7,13 +7,14 @@ import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.server.objectstore.DamagedObjectException;
 import io.nomadtree.server.objectstore.ObjectStore;
-import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
@@ -96,24 +97,40 @@ public final class AttachmentCopier {
     }
   }
 
+  /** Copies only the receipts, so that {@code target} reports the attachments that it lacks. */
+  public static void copyReceipts(ObjectStore source, ObjectStore target) {
+    visitUnmatchedReceipts(
+        source,
+        directory -> listManifests(target, directory),
+        new AttachmentStore(target)::writeReceipt);
+  }
+
   /** Reports each confirmed upload whose manifest is missing. */
   private void findLostUploads(ObjectStore source) {
+    visitUnmatchedReceipts(
+        source,
+        directory -> listManifests(source, UploadName.fromReceiptName(directory)),
+        name -> reportDamage(new DamagedObjectException(name.getManifestName(), "is missing")));
+  }
+
+  /** Visits the receipts that {@code matchLister} does not return for their directory. */
+  private static void visitUnmatchedReceipts(
+      ObjectStore source,
+      Function<String, List<UploadName>> matchLister,
+      Consumer<UploadName> visitor) {
     var _ =
         visitNodeDirectories(
             source,
             UploadName.RECEIPT_DIRECTORY,
             directory -> {
-              List<UploadName> lost = new ArrayList<>(listManifests(source, directory));
-              lost.removeAll(listManifests(source, UploadName.fromReceiptName(directory)));
-              if (!lost.isEmpty()) {
+              Set<UploadName> unmatched = new LinkedHashSet<>(listManifests(source, directory));
+              matchLister.apply(directory).forEach(unmatched::remove);
+              if (!unmatched.isEmpty()) {
                 // An erasure deletes the receipt first.
-                lost.retainAll(listManifests(source, directory));
+                unmatched.retainAll(Set.copyOf(listManifests(source, directory)));
               }
-              lost.forEach(
-                  name ->
-                      reportDamage(
-                          new DamagedObjectException(name.getManifestName(), "is missing")));
-              return lost.size();
+              unmatched.forEach(visitor);
+              return unmatched.size();
             });
   }
 

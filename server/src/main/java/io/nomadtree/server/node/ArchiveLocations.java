@@ -3,7 +3,10 @@ package io.nomadtree.server.node;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.nomadtree.core.Hashes;
+import io.nomadtree.server.archive.CurrentArchive;
 import io.nomadtree.server.archive.MoveMarkers;
+import io.nomadtree.server.attachment.AttachmentCopier;
+import io.nomadtree.server.attachment.UploadName;
 import io.nomadtree.server.objectstore.MountGuard;
 import io.nomadtree.server.objectstore.ObjectStore;
 import io.nomadtree.server.objectstore.ObjectStoreLocation;
@@ -16,9 +19,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -26,8 +27,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A node's record of the archive's locations, each in a subdirectory of the data directory. It
- * writes the node's {@link MoveMarkers marker} to each former location, which it then forgets, and
- * has the marker in the current one updated.
+ * writes the node's {@link MoveMarkers marker} to each former location, copies its receipts and
+ * forgets it, and has the marker in the current one updated.
  */
 final class ArchiveLocations implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(ArchiveLocations.class);
@@ -60,13 +61,8 @@ final class ArchiveLocations implements AutoCloseable {
   }
 
   /** Repeats {@link #updateMarkers} in the background, at growing intervals. */
-  void start(
-      Supplier<CompletableFuture<ArchiveIdentity>> identitySource,
-      Supplier<CompletableFuture<Void>> currentUpdater) {
-    thread =
-        Thread.ofVirtual()
-            .name("archive-locations")
-            .start(() -> runUpdates(identitySource, currentUpdater));
+  void start(CurrentArchive archive) {
+    thread = Thread.ofVirtual().name("archive-locations").start(() -> runUpdates(archive));
   }
 
   @Override
@@ -76,15 +72,13 @@ final class ArchiveLocations implements AutoCloseable {
     }
   }
 
-  private void runUpdates(
-      Supplier<CompletableFuture<ArchiveIdentity>> identitySource,
-      Supplier<CompletableFuture<Void>> currentUpdater) {
+  private void runUpdates(CurrentArchive archive) {
     boolean hasWarned = false;
     try {
       for (long delayMillis = MIN_DELAY_MILLIS;
           ;
           delayMillis = Math.min(2 * delayMillis, MAX_DELAY_MILLIS)) {
-        String failure = updateMarkers(identitySource, currentUpdater);
+        String failure = updateMarkers(archive);
         if (failure != null && delayMillis == MAX_DELAY_MILLIS && !hasWarned) {
           hasWarned = true;
           LOGGER.warn(failure);
@@ -97,23 +91,20 @@ final class ArchiveLocations implements AutoCloseable {
   }
 
   /** Returns why a former location still lacks the marker, or null. */
-  @Nullable String updateMarkers(
-      Supplier<CompletableFuture<ArchiveIdentity>> identitySource,
-      Supplier<CompletableFuture<Void>> currentUpdater)
-      throws InterruptedException {
+  @Nullable String updateMarkers(CurrentArchive archive) throws InterruptedException {
     String failure = null;
     try {
       for (Path record : listFormerRecords()) {
         try {
-          markFormer(record, identitySource.get().get());
+          markFormer(record, archive);
         } catch (IOException | ExecutionException | RuntimeException e) {
           failure =
-              "Cannot mark the archive's former location as moved; if it is gone, delete %s: %s"
+              "Cannot mark the archive's former location as moved, or copy its receipts; if it is gone, delete %s: %s"
                   .formatted(record, e.getMessage());
         }
       }
       // It comes last, because two locations can be one store.
-      currentUpdater.get().get();
+      archive.updateMarker().get();
     } catch (IOException | ExecutionException | RuntimeException e) {
       // The archive's status reports an outage of the current location.
       LOGGER.debug("Cannot update the markers of the archive's locations", e);
@@ -130,16 +121,32 @@ final class ArchiveLocations implements AutoCloseable {
     }
   }
 
-  private void markFormer(Path record, ArchiveIdentity identity)
+  private void markFormer(Path record, CurrentArchive archive)
       throws IOException, ExecutionException, InterruptedException {
+    ArchiveIdentity identity = archive.readIdentity().get();
     if (identity.getArchiveId() != 0) {
       try (ObjectStore store =
           JsonFiles.read(record.resolve(LOCATION_FILE), ObjectStoreLocation.class)
               .openUnencrypted(new MountGuard(record.resolve(MOUNT_POINT_FILE)))) {
         MoveMarkers.writeMarker(store, identity, nodeId).get();
+        copyReceipts(store, archive);
       }
     }
     DurableFiles.deleteRecursively(record);
+  }
+
+  /** A restore from the current location then fails until the attachments have followed. */
+  private void copyReceipts(ObjectStore former, CurrentArchive archive)
+      throws IOException, ExecutionException, InterruptedException {
+    if (current != null && !former.listDirectory(UploadName.RECEIPT_DIRECTORY).get().isEmpty()) {
+      AttachmentCopier.copyReceipts(
+          former,
+          archive
+              .findStore()
+              .get()
+              .orElseThrow(
+                  () -> new IOException("the cluster does not archive to " + current.location())));
+    }
   }
 
   /**

@@ -10,7 +10,6 @@ import io.nomadtree.server.api.CorsPolicy;
 import io.nomadtree.server.api.Endpoint;
 import io.nomadtree.server.api.Routes;
 import io.nomadtree.server.archive.ArchiveSettings;
-import io.nomadtree.server.archive.MarkerUpdater;
 import io.nomadtree.server.auth.ClusterKey;
 import io.nomadtree.server.auth.EndedTokens;
 import io.nomadtree.server.auth.TokenEndingReplicator;
@@ -290,8 +289,7 @@ final class Node implements AutoCloseable {
     shutdownSteps.add(watches::close);
     // A configuration that does not mention the archive does not end it.
     if (configuration.archive() != null) {
-      MarkerUpdater markers = service.getMoveMarkers();
-      archiveLocations.start(markers::readIdentity, markers::updateMarker);
+      archiveLocations.start(service.getCurrentArchive());
     }
     if (certificates != null) {
       monitorCertificates(certificates, connections, api);

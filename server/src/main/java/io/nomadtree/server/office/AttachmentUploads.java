@@ -96,6 +96,8 @@ final class AttachmentUploads {
     }
     List<NodeId> nodes = List.of(name.node());
     if (isErased(cluster, name, nodes, name.timestamp())) {
+      // A move can have copied its receipt after the erasure.
+      await(store.deleteUpload(name, cluster.runtime().executor()));
       return;
     }
     AttachmentManifest manifest =

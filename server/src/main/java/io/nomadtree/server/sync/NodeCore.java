@@ -25,7 +25,7 @@ import io.nomadtree.protocol.UpdateDeviceResponse;
 import io.nomadtree.server.archive.ArchiveGate;
 import io.nomadtree.server.archive.ArchivePeers;
 import io.nomadtree.server.archive.ArchiveSettings;
-import io.nomadtree.server.archive.MarkerUpdater;
+import io.nomadtree.server.archive.CurrentArchive;
 import io.nomadtree.server.auth.Grants;
 import io.nomadtree.server.auth.Principal;
 import io.nomadtree.server.backup.BackupService;
@@ -212,8 +212,8 @@ public final class NodeCore implements NodeService {
         .toList();
   }
 
-  public MarkerUpdater getMoveMarkers() {
-    return archivePeers.getMarkers();
+  public CurrentArchive getCurrentArchive() {
+    return archivePeers.getCurrentArchive();
   }
 
   private List<Integer> listDataNodeIds() {

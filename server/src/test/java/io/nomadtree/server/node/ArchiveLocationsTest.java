@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.nomadtree.server.archive.ArchiveNames;
+import io.nomadtree.server.archive.CurrentArchive;
 import io.nomadtree.server.archive.MoveMarkers;
 import io.nomadtree.server.objectstore.MountGuard;
 import io.nomadtree.server.objectstore.ObjectStore;
@@ -15,6 +16,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Tag;
@@ -95,23 +97,35 @@ final class ArchiveLocationsTest {
     return runNodeAt(archive == null ? null : ObjectStoreLocation.ofDirectory(archive));
   }
 
-  /** Stands for a MarkerUpdater whose cluster has completed the archive in {@code location}. */
-  private static CompletableFuture<Void> deleteMarker(@Nullable ObjectStoreLocation location) {
-    if (location != null) {
-      try (ObjectStore store = location.openUnencrypted(new MountGuard(/* recordFile= */ null))) {
-        store.deleteObject(MARKER).join();
-      } catch (IOException e) {
-        throw new UncheckedIOException(e);
-      }
+  /** A cluster that has completed its archive in {@code location}. */
+  private record CompleteArchive(@Nullable ObjectStoreLocation location) implements CurrentArchive {
+    @Override
+    public CompletableFuture<ArchiveIdentity> readIdentity() {
+      return CompletableFuture.completedFuture(IDENTITY);
     }
-    return CompletableFuture.completedFuture(null);
+
+    @Override
+    public CompletableFuture<Optional<ObjectStore>> findStore() {
+      throw new AssertionError("no location has receipts");
+    }
+
+    @Override
+    public CompletableFuture<Void> updateMarker() {
+      if (location != null) {
+        try (ObjectStore store = location.openUnencrypted(new MountGuard(/* recordFile= */ null))) {
+          store.deleteObject(MARKER).join();
+        } catch (IOException e) {
+          throw new UncheckedIOException(e);
+        }
+      }
+      return CompletableFuture.completedFuture(null);
+    }
   }
 
   private @Nullable String runNodeAt(@Nullable ObjectStoreLocation location) throws Exception {
     try (ArchiveLocations locations =
         new ArchiveLocations(directory.resolve("data"), NODE_ID, location)) {
-      return locations.updateMarkers(
-          () -> CompletableFuture.completedFuture(IDENTITY), () -> deleteMarker(location));
+      return locations.updateMarkers(new CompleteArchive(location));
     }
   }
 }

@@ -8,8 +8,11 @@ import io.nomadtree.server.archive.ArchiveSettings;
 import io.nomadtree.server.archive.MoveMarkers;
 import io.nomadtree.server.proto.EpochState;
 import io.nomadtree.server.restore.Cut;
+import io.nomadtree.server.retention.RetentionPolicy;
 import io.nomadtree.server.shard.Epochs;
 import io.nomadtree.server.simulation.MemoryObjectStore;
+import io.nomadtree.server.simulation.SimulatedNode;
+import io.nomadtree.server.simulation.Simulation;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -38,6 +41,32 @@ final class ArchiveLocationScriptTest extends ArchiveRestoreTestBase {
     commitAndArchive(rep);
     assertThat(getLastManifest().getCompleteAfter()).isZero();
     assertRestores(createTarget(), Cut.Target.LATEST);
+  }
+
+  @Test
+  void beginsNoArchiveInAnEmptyMountPointBesideNodesOfRelease040() {
+    Simulation upgrade = new Simulation(2);
+    MemoryObjectStore mounted = new MemoryObjectStore(upgrade);
+    MemoryObjectStore mountPoint = new MemoryObjectStore(upgrade);
+    SimulatedCluster mixed =
+        new SimulatedCluster(
+            upgrade,
+            3,
+            1,
+            RetentionPolicy.DEFAULT,
+            /* isRestoreTarget= */ false,
+            SimulatedCluster.archiveTo(mounted));
+    mixed.foundAtVersionZero();
+    upgrade.runFor(10_000);
+
+    mixed.setArchive(SimulatedCluster.archiveTo(mountPoint));
+    upgrade.getNodes().forEach(SimulatedNode::kill);
+    upgrade.getNodes().forEach(SimulatedNode::start);
+    upgrade.runFor(10_000);
+
+    assertThat(mountPoint.getObjects()).containsOnlyKeys("probe");
+    assertThat(mixed.getReplicas())
+        .anyMatch(replica -> replica.getArchive().getError().contains("upgrade all nodes"));
   }
 
   /** Node 3 never restarts with the new location, like a node that is drained and removed. */

@@ -140,7 +140,7 @@ final class ArchiveRecorder {
     if (node != null) {
       if (hasMarker()) {
         // A real node does this at its start, and then once a minute.
-        var _ = node.getMoveMarkers().updateMarker();
+        var _ = node.getCurrentArchive().updateMarker();
       }
       var _ =
           node.getArchiveGate()

@@ -58,7 +58,7 @@ record RecoveryChecker(
   /** It is a plain restore if the cut is the latest. */
   private void checkReplay(Snapshot snapshot, long firstTimestamp, boolean hasShortRetention) {
     long cut =
-        random.nextInt(3) == 0
+        random.nextInt(3) == 0 || verdicts.isEmpty()
             ? Long.MAX_VALUE
             : verdicts.get(random.nextInt(verdicts.size())).getTimestamp();
     Target target = createTarget(snapshot);
