@@ -214,6 +214,7 @@ final class Scan {
           interruption = mayRead ? new Queued(permit) : new NeedsRead();
         } else if (isSnapshotRead()) {
           runSnapshotStep(reader, task, admission);
+          erasedNames.checkPosition(task, request);
         } else {
           interruption = runDownloadStep(reader, runner, task);
         }

@@ -83,6 +83,9 @@ public final class SnapshotRead {
   private int roundCount;
   private boolean omitsFields;
 
+  /** See {@link ResumeState#getReadStartedAt}. */
+  private long readStartedAt;
+
   /** The encoded task of the whole read. It is empty in a token of release 0.2. */
   private ByteString topTask = ByteString.EMPTY;
 
@@ -228,6 +231,7 @@ public final class SnapshotRead {
     response.setTimestamp(state.getTarget().getWatermark());
     tasks.addAll(ScanTask.decode(state.getTasks()));
     topTask = state.getTopTask();
+    readStartedAt = state.getReadStartedAt();
     return state.getHasOnlyFirstTask()
         ? new FollowingTasks(services, response.getTimestamp(), ScanTask.decode(topTask).getFirst())
             .listTasks(tasks.getFirst())
@@ -236,6 +240,7 @@ public final class SnapshotRead {
   }
 
   private CompletableFuture<Void> start() {
+    readStartedAt = services.clock().getTime().getCurrentTimestamp();
     Scope scope =
         Scope.ofDepth(
             request.hasDepth() && request.getDepth() >= 0
@@ -362,6 +367,7 @@ public final class SnapshotRead {
             .setPageBytes((int) pageBytes)
             .setIsReadAhead(isReadAhead)
             .setOmitsFields(omitsFields)
+            .setReadStartedAt(request.getPageToken().isEmpty() ? 0 : readStartedAt)
             .setMaxNodeCount(maxNodeCount)
             .setSubject(principal.subject());
     callsByTask.put(
@@ -393,7 +399,8 @@ public final class SnapshotRead {
           ResumeState.newBuilder()
               .setTarget(target)
               .setTasks(ScanTask.encode(tasks))
-              .setTopTask(topTask);
+              .setTopTask(topTask)
+              .setReadStartedAt(readStartedAt);
       if (state.getTasks().size() > MAX_TOKEN_TASK_BYTES && !topTask.isEmpty()) {
         state.setTasks(ScanTask.encode(List.of(tasks.getFirst()))).setHasOnlyFirstTask(true);
       }

@@ -47,6 +47,7 @@ final class ErasureRegistry {
       Map<Long, List<StoredErasure>> erasuresByPartition,
       NavigableMap<Long, StoredErasure> erasuresByRevision,
       Map<Long, Long> lastNameErasuresByPartition,
+      Map<Long, Long> lastNameRewritesByPartition,
       long lastTimestamp) {}
 
   private final Leadership leadership;
@@ -79,21 +80,28 @@ final class ErasureRegistry {
     Map<Long, List<StoredErasure>> byPartition = new HashMap<>();
     NavigableMap<Long, StoredErasure> byRevision = new TreeMap<>();
     Map<Long, Long> lastNameErasures = new HashMap<>();
+    Map<Long, Long> lastNameRewrites = new HashMap<>();
     long lastTimestamp = 0;
     for (StoredErasure erasure : byId.values()) {
       for (long key : erasure.getPlacementKeysList()) {
         byPartition.computeIfAbsent(key, _ -> new ArrayList<>(1)).add(erasure);
       }
       if (erasure.getFieldsCount() == 0) {
+        long rewrittenAt = erasure.getRevision() == 0 ? Long.MAX_VALUE : erasure.getRevision();
         Stream.concat(erasure.getPlacementKeysList().stream(), erasure.getParentKeysList().stream())
-            .forEach(key -> lastNameErasures.merge(key, erasure.getTimestamp(), Math::max));
+            .forEach(
+                key -> {
+                  lastNameErasures.merge(key, erasure.getTimestamp(), Math::max);
+                  lastNameRewrites.merge(key, rewrittenAt, Math::max);
+                });
       }
       if (erasure.getRevision() != 0) {
         byRevision.put(erasure.getRevision(), erasure);
       }
       lastTimestamp = Math.max(lastTimestamp, erasure.getTimestamp());
     }
-    return new Index(byId, byPartition, byRevision, lastNameErasures, lastTimestamp);
+    return new Index(
+        byId, byPartition, byRevision, lastNameErasures, lastNameRewrites, lastTimestamp);
   }
 
   @Nullable StoredErasure findErasure(long id) {
@@ -128,6 +136,10 @@ final class ErasureRegistry {
 
   long findLastNameErasure(long placementKey) {
     return index.lastNameErasuresByPartition.getOrDefault(placementKey, 0L);
+  }
+
+  long findLastNameRewrite(long placementKey) {
+    return index.lastNameRewritesByPartition.getOrDefault(placementKey, 0L);
   }
 
   /** Returns the highest {@code timestamp} of an erasure, or 0. */

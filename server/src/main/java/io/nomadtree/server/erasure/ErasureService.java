@@ -141,6 +141,11 @@ public final class ErasureService {
     return registry.findLastNameErasure(placementKey);
   }
 
+  /** Returns when the rewrites of those erasures ended, or the maximum until then. Thread-safe. */
+  public long findLastNameRewrite(long placementKey) {
+    return registry.findLastNameRewrite(placementKey);
+  }
+
   /** Returns the erasures that have a node in a partition. Thread-safe. */
   public List<Redaction> listRedactions(long placementKey) {
     List<StoredErasure> erasures = registry.listInPartition(placementKey);

@@ -188,7 +188,7 @@ final class ShardLeader {
             participant.getPartitionLeases(),
             shared.stepCache,
             shared.scanPool,
-            new ErasedNames(erasures::findLastNameErasure));
+            new ErasedNames(erasures::findLastNameErasure, erasures::findLastNameRewrite));
     if (!backups.awaitsRestore()) {
       new HeadPreloader(leadership).start();
     }

@@ -222,7 +222,7 @@ class ScanTest {
         cache,
         1,
         limiter,
-        new ErasedNames(_ -> 0),
+        new ErasedNames(_ -> 0, _ -> 0),
         _ -> true);
   }
 

@@ -1,6 +1,7 @@
 package io.nomadtree.simulator.deterministic;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.nomadtree.client.Retry;
@@ -15,6 +16,7 @@ import io.nomadtree.server.proto.StoredErasure;
 import io.nomadtree.server.runtime.Transport.Channel;
 import io.nomadtree.server.simulation.SimulatedNode;
 import io.nomadtree.server.storage.Messages;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -122,6 +124,33 @@ class ErasureRaceScriptTest extends ErasureTestBase {
 
     operator.awaitProgress(
         erasure, progress -> progress.getKeptWorkList().contains(visit), () -> {});
+  }
+
+  @Test
+  void pagedSnapshotFailsIfAnErasureRenamesANodeBetweenTwoPages() {
+    List<NodeId> sites = new ArrayList<>();
+    commit(
+        office,
+        tx -> List.of("x", "y", "z").forEach(name -> sites.add(tx.insert(bolt, name, Map.of()))));
+    JsonNode first = callOffice("GET /v1/nodes", "{'node':'/west/bolt','limit':2}");
+    operator.awaitRewrite(operator.erase(sites.getLast()));
+
+    assertThatThrownBy(() -> listNodes(first)).hasMessageContaining("start the read again");
+
+    simulation.runFor(1000);
+    String request = "{'node':'/west/bolt','limit':2,'at':%s}".formatted(first.get("timestamp"));
+    assertThat(listNodes(callOffice("GET /v1/nodes", request))).hasSize(4).doesNotHaveDuplicates();
+  }
+
+  private List<String> listNodes(JsonNode page) {
+    List<String> ids = new ArrayList<>(page.get("nodes").findValuesAsText("id"));
+    if (page.hasNonNull("nextPageToken")) {
+      ids.addAll(
+          listNodes(
+              callOffice(
+                  "GET /v1/nodes", "{'pageToken':%s}".formatted(page.get("nextPageToken")))));
+    }
+    return ids;
   }
 
   /** The request reads after the removal, and its upload arrives after the rewrite. */
