@@ -40,7 +40,17 @@ record MemberTree(Redaction redaction, Map<NodeId, InspectedNode> nodes) {
             .toList();
     StoredErasure.Builder sealed =
         redaction.getErasure().toBuilder().setThrough(through).setNodeCount(members.size());
-    reopened.stream()
+    // A merge since the removal can have copied the value of late work.
+    Stream<NodeId> survivors =
+        nodes.values().stream()
+            .map(InspectedNode::getMergedInto)
+            .filter(survivor -> !survivor.isEmpty())
+            .map(NodeId::of)
+            .filter(survivor -> !nodes.containsKey(survivor));
+    Set<ByteString> listed = Set.copyOf(sealed.getExclusions().getMovedNodesList());
+    Stream.concat(reopened.stream(), survivors)
+        .distinct()
+        .filter(node -> !listed.contains(node.toBytes()))
         .limit(MemberCollector.MAX_EXCLUSION_COUNT)
         .forEach(node -> sealed.getExclusionsBuilder().addMovedNodes(node.toBytes()));
     return ErasureDocument.newBuilder()

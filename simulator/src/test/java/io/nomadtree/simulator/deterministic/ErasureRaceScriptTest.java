@@ -127,6 +127,22 @@ class ErasureRaceScriptTest extends ErasureTestBase {
   }
 
   @Test
+  void listsTheCopyOfAMergeThatPrecedesTheRegistration() {
+    NodeId terms = NodeId.ofEnsured(customer, "terms");
+    commit(rep, tx -> tx.set(tx.ensure(customer, "terms"), "phone", PHONE));
+    rep.getDevice().transact(tx -> tx.max(terms, "phone", PHONE + "-late"));
+    ErasureDocument document = operator.removeValues(terms, "phone");
+    sync(rep);
+    commit(rep, tx -> tx.mergeWithChildren(customer, bolt));
+
+    StoredErasure erasure = complete(operator.register(document));
+
+    NodeId copy = NodeId.ofEnsured(bolt, "terms");
+    assertThat(getFields(office, copy)).containsKey("phone");
+    assertThat(erasure.getExclusions().getMovedNodesList()).containsExactly(copy.toBytes());
+  }
+
+  @Test
   void pagedSnapshotFailsIfAnErasureRenamesANodeBetweenTwoPages() {
     List<NodeId> sites = new ArrayList<>();
     commit(
