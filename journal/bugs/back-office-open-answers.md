@@ -23,10 +23,3 @@ Each has a test in `BackOfficeKnownIssuesTest` that is expected to fail. No fix 
 - **Symptom:** until the horizon passes the erasure, `copyOf` accepts any value from work with an earlier base.
 - **Why the server cannot compare:** whatever accepts the right price and refuses a wrong one also confirms a guess, so it keeps the erased value.
 - **Options:** a signature that the device gets with each downloaded value avoids that, but existing replicas have none, and it adds to every download. Requiring the store's pin to cover the base narrows it, but a client chooses its pin, and the orders of a copied store would fail.
-
-## A late `add` on an erased duplicate does not reach the survivor
-
-- **Found by:** a model, testing the area back office, with `late_order_on_erased_duplicate`.
-- **Symptom:** only the duplicate of a merge is erased. An offline order on it commits on the survivor without its amounts, or runs its fallback. The manual says so.
-- **Cause:** the home shard redacts an upload by the nodes that it names, before the evaluator forwards them.
-- **Options:** the erasure could list the members that forward to a node outside it, and leave their additions. Such work that then fails would keep its amounts after the erasure has closed, so it needs the reopening that refused orders have, and a new rule in the checker.

@@ -236,6 +236,9 @@ final class Eraser {
                         || Math.max(erasure.getTimestamp(), erasure.getThrough())
                             > epochs.getRestoredTimestamp());
           }
+          if (restored.getIsRemovalLost()) {
+            restored.clearForwardedNodes();
+          }
           restored
               .getProgressBuilder()
               .setEpoch(epochs.getCurrent())

@@ -303,6 +303,18 @@ final class MemberCollector {
             });
   }
 
+  /** An ensure can open its node again, which ends the forwarding. */
+  private boolean isForwardedOut(NodeId member) {
+    NodeId node = member;
+    for (InspectedNode result; (result = members.get(node)) != null; ) {
+      if (node.isEnsured() || result.getMergedInto().isEmpty()) {
+        return false;
+      }
+      node = NodeId.of(result.getMergedInto());
+    }
+    return true;
+  }
+
   private ErasureDocument createDocument(Set<NodeId> successors) {
     Set<Long> keys = new TreeSet<>();
     Set<Long> parentKeys = new TreeSet<>();
@@ -315,6 +327,9 @@ final class MemberCollector {
     members.forEach(
         (node, result) -> {
           keys.add(node.placementKey());
+          if (isForwardedOut(node)) {
+            erasure.addForwardedNodes(node.toBytes());
+          }
           if (query.getListsChildren()) {
             parentKeys.addAll(result.getParentKeysList());
             if (node.isEnsured() && exclusions.getEnsuredNodesCount() < MAX_EXCLUSION_COUNT) {

@@ -18,12 +18,14 @@ public final class Redaction {
   private final StoredErasure erasure;
   private final byte[] nodes;
   private final Set<String> fields;
+  private final Set<ByteString> forwardedNodes;
   private final Map<TransactionId, Map<NodeId, NodeId>> redirectsByWork = new HashMap<>();
 
   public Redaction(ErasureDocument document) {
     erasure = document.getErasure();
     nodes = document.getNodes().toByteArray();
     fields = Set.copyOf(erasure.getFieldsList());
+    forwardedNodes = Set.copyOf(erasure.getForwardedNodesList());
     for (RedirectedWork work : erasure.getRedirectedWorkList()) {
       redirectsByWork
           .computeIfAbsent(work.getFirstAttempt(), _ -> new HashMap<>())
@@ -62,6 +64,11 @@ public final class Redaction {
   /** Returns the known erased nodes that the last retry of the work uses in place of others. */
   public Map<NodeId, NodeId> getRedirects(TransactionId firstAttempt) {
     return redirectsByWork.getOrDefault(firstAttempt, Map.of());
+  }
+
+  /** Returns whether an addition on {@code node} reaches a survivor that is not erased. */
+  boolean isForwardedOut(ByteString node) {
+    return forwardedNodes.contains(node);
   }
 
   public boolean isWhole() {

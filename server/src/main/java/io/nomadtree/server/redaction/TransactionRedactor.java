@@ -232,11 +232,19 @@ public final class TransactionRedactor {
             .map(Redirect::getTo)
             .toList();
     // The amount is part of the target's value, so the feed must report it while that stays.
-    boolean belongsToTarget = !targets.isEmpty() && isAppliedAddition(index);
+    boolean belongsToTarget =
+        isAppliedAddition(index)
+            ? !targets.isEmpty() || redaction.isForwardedOut(encodedNode)
+            : isUndecidedAddition(index) && redaction.isForwardedOut(encodedNode);
     return Stream.concat(
             belongsToTarget ? Stream.empty() : Stream.of(encodedNode), targets.stream())
         .map(TransactionRedactor::toNode)
         .anyMatch(node -> node != null && erasesField(node, field));
+  }
+
+  private boolean isUndecidedAddition(int index) {
+    return verdict.equals(Verdict.getDefaultInstance())
+        && transaction.getOperations(index).hasAdd();
   }
 
   private boolean isAppliedAddition(int index) {

@@ -91,19 +91,6 @@ class BackOfficeKnownIssuesTest extends ErasureTestBase {
     assertThat(getVerdict(rep, order).getStatus()).isEqualTo(VerdictStatus.INVALID);
   }
 
-  @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void lateAdditionOnAnErasedDuplicateReachesTheSurvivor() {
-    queue(tx -> tx.add(customer, "balance", 5));
-    commit(office, tx -> tx.set(bolt, "balance", 0));
-    commit(office, tx -> tx.mergeWithChildren(customer, bolt));
-    operator.awaitRewrite(operator.erase(customer));
-
-    sync(rep);
-
-    assertThat(getBalance(bolt)).isEqualTo(5);
-  }
-
   private TransactionId queue(Consumer<TransactionBuilder> body) {
     return rep.getDevice().transact(body).id();
   }

@@ -227,6 +227,28 @@ class ErasureRetryScriptTest extends ErasureTestBase {
     assertThat(getFields(rep, customer).get("tier").getText()).isEqualTo("new-tier");
   }
 
+  @Test
+  void lateAdditionOnAnErasedDuplicateBelongsToTheSurvivorIfItCommits() {
+    TransactionId order = queue(tx -> tx.add(customer, "balance", -7, Bounds.atLeast(0)));
+    TransactionId refused =
+        queue(
+            tx -> {
+              tx.add(customer, "balance", 987_654_321);
+              tx.set(customer, "phone", PHONE + "-late");
+            });
+    commit(office, tx -> tx.set(bolt, "balance", 10));
+    commit(office, tx -> tx.mergeWithChildren(customer, bolt));
+
+    complete(operator.awaitRewrite(operator.erase(customer)));
+
+    assertThat(getVerdict(rep, refused).getStatus()).isEqualTo(VerdictStatus.REFUSED);
+    assertThat(getVerdict(rep, order).getStatus()).isEqualTo(VerdictStatus.COMMITTED);
+    assertThat(getFields(rep, bolt).get("balance").getDecimal()).isEqualTo("3");
+    assertThat(callOffice("GET /v1/feed", "{}").findValuesAsText("delta")).contains("-7");
+    assertThat(listCopies(store, "987654321")).isEmpty();
+    assertThat(listCopies(store, PHONE)).isEmpty();
+  }
+
   private TransactionId queue(Consumer<TransactionBuilder> body) {
     return rep.getDevice().transact(body).id();
   }
