@@ -13,10 +13,13 @@ import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.protocol.VerdictStatus;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** The open wrong answers of reverts, bulk actions and erasures. See docs/known-issues.md. */
+/**
+ * The open wrong answers and leaks of reverts, bulk actions and erasures. See docs/known-issues.md.
+ */
 class BackOfficeKnownIssuesTest extends ErasureTestBase {
   @Test
   @ExpectedToFail(withExceptions = AssertionError.class)
@@ -89,6 +92,66 @@ class BackOfficeKnownIssuesTest extends ErasureTestBase {
     rep.getMonitor().getRecorder().allowError(ErrorCode.RULE_VIOLATED);
 
     assertThat(getVerdict(rep, order).getStatus()).isEqualTo(VerdictStatus.INVALID);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void lateAdditionOnAnErasedEnsuredDuplicateReachesTheSurvivor() {
+    NodeId duplicate = NodeId.ofEnsured(west, "1002");
+    commit(rep, tx -> tx.ensure(west, "1002"));
+    queue(tx -> tx.add(duplicate, "balance", 5));
+    commit(office, tx -> tx.set(bolt, "balance", 0));
+    commit(office, tx -> tx.merge(duplicate, bolt));
+    operator.awaitRewrite(operator.erase(duplicate));
+
+    sync(rep);
+
+    assertThat(getBalance(bolt)).isEqualTo(5);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void dryRunChecksTheRulesBehindALargeRevert() {
+    commit(rep, tx -> tx.add(customer, "balance", 5));
+    TransactionId large =
+        commit(
+            rep,
+            tx ->
+                IntStream.rangeClosed(0, 1000).forEach(index -> tx.set(customer, "f" + index, 1)));
+    RuleOperator.installRules(
+        simulation,
+        cluster,
+        1,
+        rep.getDevice().findVerdict(large),
+        "{'path':'/west/*','fields':{'balance':{'min':12}}}");
+
+    JsonNode reply =
+        callOffice(
+            "POST /v1/revert",
+            "{'author':'%s','from':'%016x','dryRun':true}"
+                .formatted(rep.getPrincipal().subject(), 1));
+
+    assertThat(reply.at("/results/1/outcome").asText()).isEqualTo("failed");
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void erasesTheFormerNameOfARemovedRule() {
+    String note = SECRET + "-note";
+    commit(office, tx -> tx.set(customer, "tel", note));
+    String request = "{'idempotencyKey':'%d','rules':[%s]}";
+    callOffice(
+        "POST /v1/rules/set",
+        request.formatted(1, "{'path':'/west/*','fields':{'tel':{'renamedTo':'phone'}}}"));
+    commit(office, tx -> tx.set(customer, "tel", null));
+    callOffice("POST /v1/rules/set", request.formatted(2, ""));
+
+    callOffice(
+        "POST /v1/erasures/create",
+        "{'node':'%s','fields':['phone'],'reason':'T-1','idempotencyKey':'3'}".formatted(customer));
+    complete(operator.listErasures().getFirst());
+
+    assertThat(listCopies(store, note)).isEmpty();
   }
 
   private TransactionId queue(Consumer<TransactionBuilder> body) {

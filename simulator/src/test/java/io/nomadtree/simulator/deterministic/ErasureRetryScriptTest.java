@@ -239,10 +239,11 @@ class ErasureRetryScriptTest extends ErasureTestBase {
     commit(office, tx -> tx.set(bolt, "balance", 10));
     commit(office, tx -> tx.mergeWithChildren(customer, bolt));
 
-    complete(operator.awaitRewrite(operator.erase(customer)));
+    StoredErasure erasure = operator.awaitRewrite(operator.erase(customer));
 
     assertThat(getVerdict(rep, refused).getStatus()).isEqualTo(VerdictStatus.REFUSED);
     assertThat(getVerdict(rep, order).getStatus()).isEqualTo(VerdictStatus.COMMITTED);
+    complete(erasure);
     assertThat(getFields(rep, bolt).get("balance").getDecimal()).isEqualTo("3");
     assertThat(callOffice("GET /v1/feed", "{}").findValuesAsText("delta")).contains("-7");
     assertThat(listCopies(store, "987654321")).isEmpty();
