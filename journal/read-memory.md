@@ -72,6 +72,8 @@ With 1 GB, the nodes exited at startup: each replica had 4.5 MB of hash tables. 
 
 ## Open
 
+[One account](heap-account.md) has since covered the first two points, and a read [repeats its first round only once](bugs/waiting-reads-repeat-rounds.md).
+
 - Each replica keeps up to 4 MiB of log entries in the heap, and 0.9 MB of other tables. With 200 replicas and large writes, that and the caches can exceed the default heap.
 - `maxRequestMemoryMegabytes` is 512 whatever the heap.
 - A participant decompresses the chunk of a transaction that an evaluation asks about, and the coordinator that of a resent one, without a reservation. Neither parses its operations any more, unless it must compare them.
