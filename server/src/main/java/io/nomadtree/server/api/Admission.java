@@ -113,7 +113,7 @@ final class Admission {
   void exportGauges(NodeMetrics metrics) {
     metrics.addGauge(
         "nomadtree_connection_limit",
-        "The HTTP connections that maxConnections and the free file descriptors allow.",
+        "The HTTP connections that maxConnections, the heap and the free file descriptors allow.",
         () -> connectionLimit);
     metrics.addGauge(
         "nomadtree_admission_active_uploads",

@@ -38,11 +38,6 @@ public final class ApiServer implements AutoCloseable {
   /** Holds the longest path, 128 names of 255 bytes, with every byte percent-encoded. */
   private static final int MAX_REQUEST_LINE_BYTES = 128 << 10;
 
-  /** With TLS and an idle live-update stream. */
-  private static final long HEAP_BYTES_PER_CONNECTION = 8 << 10;
-
-  private static final int CONNECTION_HEAP_DIVISOR = 5;
-
   private static final int USUAL_HEADER_BYTES = 1 << 10;
   private static final int MAX_BODY_PART_BYTES = 64 << 10;
 
@@ -59,6 +54,7 @@ public final class ApiServer implements AutoCloseable {
   private final long idleTimeoutMillis;
   private final Admission admission;
   private final ConnectionTable connections;
+  private final ConnectionMemory connectionMemory;
   private final RequestRouter router;
   private final NodeMetrics metrics = new NodeMetrics();
   private volatile @Nullable SslContext tlsContext;
@@ -83,25 +79,22 @@ public final class ApiServer implements AutoCloseable {
       long idleTimeoutMillis) {
     this.limits = limits;
     this.idleTimeoutMillis = idleTimeoutMillis;
-    int maxConnectionCount =
-        Math.clamp(
-            memory.getHeapBytes() / CONNECTION_HEAP_DIVISOR / HEAP_BYTES_PER_CONNECTION,
-            1,
-            limits.maxConnections());
-    connections = new ConnectionTable(maxConnectionCount);
-    NodeMemory.Charge connectionCharge = memory.new Charge();
+    connections = new ConnectionTable(limits.maxConnections());
+    connectionMemory = new ConnectionMemory(memory);
     codecPool = startCodecPool(threadCount + 1);
     admission =
         new Admission(limits, memory, () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()));
     admission.exportGauges(metrics);
     runPeriodically(admission::applyTimeouts, PERMIT_EXPIRY_INTERVAL_MILLIS);
-    DescriptorBudget descriptors = DescriptorBudget.createForProcess(maxConnectionCount);
+    DescriptorBudget descriptors = DescriptorBudget.createForProcess(limits.maxConnections());
     Runnable limitUpdate =
         () -> {
-          int limit = descriptors.computeConnectionLimit(connections::countConnections);
+          int limit =
+              Math.min(
+                  descriptors.computeConnectionLimit(connections::countConnections),
+                  connectionMemory.chargeConnections(connections.countConnections()));
           connections.setLimit(limit);
           admission.setConnectionLimit(limit);
-          connectionCharge.setBytes(HEAP_BYTES_PER_CONNECTION * connections.countConnections());
         };
     limitUpdate.run();
     runPeriodically(() -> codecPool.execute(limitUpdate), DESCRIPTOR_COUNT_INTERVAL_MILLIS);
@@ -182,9 +175,9 @@ public final class ApiServer implements AutoCloseable {
       handler.setHandshakeTimeoutMillis(0);
       channel.pipeline().addLast("tls", handler);
     }
+    connectionMemory.addDecoder(channel.pipeline(), new HttpRequestDecoder(decoderConfiguration));
     channel
         .pipeline()
-        .addLast("decoder", new HttpRequestDecoder(decoderConfiguration))
         .addLast("encoder", new HttpResponseEncoder())
         .addLast(
             "connection",
