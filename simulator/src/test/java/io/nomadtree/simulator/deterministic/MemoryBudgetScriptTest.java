@@ -160,7 +160,7 @@ class MemoryBudgetScriptTest {
     long callsPerRound = countKeyListings(request, 1);
 
     assertThat(countKeyListings(request, listingCount))
-        .isBetween(listingCount * callsPerRound + 1, 2 * listingCount * callsPerRound);
+        .isBetween(listingCount * callsPerRound + 1, 2L * listingCount * callsPerRound);
   }
 
   private long countKeyListings(FindTransactionsRequest request, int listingCount) {
