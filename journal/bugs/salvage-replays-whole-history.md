@@ -7,7 +7,8 @@ Half fixed. A model found it, testing the area upgrade, with `salvage_replays_wh
 ## The merge: fixed
 
 - **Cause:** this was a fault of every tail. A replayed merge fails at any live reference, although in the exact order each of them had preceded its first commit too.
-- **Fix:** no reference stops a merge in a tail. A delete still waits unless [the tail is complete](complete-tail-holds-deletes.md), because a lost `repoint` would leave a reference to nothing.
+- **Fix:** in a tail, no reference to a merged or combined node stops a merge. A delete still waits unless [the tail is complete](complete-tail-holds-deletes.md), because a lost `repoint` would leave a reference to nothing.
+- **Failed attempt:** the first fix also passed references to the descendants that a plain merge ends, which lead nowhere. A model's test of it showed that, as `holdsAPlainMergeOfAReferencedChildBehindAnExcludedEdit` now does.
 - **Cost:** a lost order on the duplicate now returns behind the merge and waits, as it does behind an unreferenced one.
 - **Test:** `SalvageScriptTest.replaysTheMergeOfAReferencedNode`, which failed before.
 

@@ -5,7 +5,8 @@
 - **Cause:** a replayed edit passed only by its observed value, and conflicted with every successor's write.
 - **Fix:** an edit also passes if the fact already has its new value from a concurrent edit: one of another store, whose origin is above the edit's base. It changes nothing, and still stores its stamp.
 - **Rejected by reasoning:** accepting any equal value. An edit that set a field back would then commit before the edit that it had undone, which would wait for a person. Today both commit without one. `editThatHadSeenAnEqualOneWaitsForTheEditBetweenThem` holds that.
-- **Cost:** none for other work. Not measured.
+- **Cost:** one case is worse than in 0.4.0, as a model's test of the fix found. A sets a value, B sets it back, and C, who saw neither, sets it again. If they return as A, C, B, then C passes, and B waits for a skip; before, all three committed.
+  In that model's 1,080 random histories, 367 had waiting work with the fix and 457 with 0.4.0, and two needed a person only with the fix. So it stays. A verdict that reports an edit without effect, and a claim that repeats this, would tell the cases apart; that was not built. `editBetweenTwoConcurrentEqualOnesCommits` is expected to fail.
 - **Test:** `ResendScriptTest.equalEditsCommitInAnyOrder`, whose six cases failed before.
 
 ## What still waits

@@ -113,7 +113,7 @@ final class TailOptions {
         loader,
         plan.base().getHorizon(),
         plan.lostCeiling(),
-        plan.tail().completeThrough(),
+        plan.getCompleteThrough(),
         plan.tail().laterOrigins(),
         consumer -> plan.tail().readChunks(reader, consumer));
   }

@@ -43,6 +43,22 @@ public record RestorePlan(
         + (losses.size() > MAX_LISTED_LOSSES ? ", among %d losses".formatted(losses.size()) : "");
   }
 
+  /**
+   * Returns the timestamp up to which a replay of the tail meets the original trees, or 0. A
+   * restore repeats each erasure at the cut, which can change what a later merge combines.
+   */
+  public long getCompleteThrough() {
+    boolean hasLaterErasure =
+        erasures.stream()
+            .map(ErasureDocument::getErasure)
+            .anyMatch(
+                erasure ->
+                    erasure.getThrough() == 0
+                        || erasure.getThrough() > cut.timestamp()
+                        || !tail.laterOrigins().isEmpty());
+    return hasLaterErasure ? 0 : tail.completeThrough();
+  }
+
   public long countSegments() {
     return Stream.concat(logs.stream(), tail.logs().stream())
         .flatMap(log -> log.blocks.stream())

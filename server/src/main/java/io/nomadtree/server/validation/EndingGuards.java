@@ -171,7 +171,8 @@ final class EndingGuards {
                     ? subtree
                     : tree.getSubtree(root, since, selection))
                 .references(),
-        source -> isInside(source, root, partitions));
+        source -> isInside(source, root, partitions),
+        target -> into != null && target.equals(root));
     discards.checkSubtree(root, observed);
 
     for (NodeId top : subtree.partitionTops()) {
@@ -219,7 +220,8 @@ final class EndingGuards {
           MissingFact.forEach(plan.pairs(), pair -> parts.add(listReferences(pair, selection)));
           return TreeFacts.References.combine(parts);
         },
-        combined::contains);
+        combined::contains,
+        /* hasSurvivor= */ _ -> true);
     loadCopiedTargets(plan, fieldsBySource);
     discards.checkPlan(
         plan, BatchingTree.compute(tree, live -> DiscardedFacts.ofPlan(live, plan)), observed);

@@ -3,7 +3,6 @@ package io.nomadtree.server.validation;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Values;
 import io.nomadtree.protocol.GuardFailure;
-import io.nomadtree.protocol.OperationKind;
 import io.nomadtree.server.shard.ListSelection;
 import io.nomadtree.server.tree.Writer;
 import java.util.ArrayList;
@@ -31,22 +30,24 @@ record ReferenceGuard(TreeFacts tree, FactHistory history, Chain chain, AuthorHi
    *
    * @param reader selects from the references above {@link #getOldestUnseenTimestamp}
    * @param isDiscarded whether the operation discards the fields of a live source
+   * @param hasSurvivor whether a target gets a tombstone of its own that leads to another node
    */
-  void check(Function<ListSelection, TreeFacts.References> reader, Predicate<NodeId> isDiscarded) {
-    RecoveredWork recovered = chain.getRecoveredWork();
-    boolean isTailMerge =
-        recovered != null
-            && recovered.isExactOrder()
-            && chain.getCurrentOperation().kind() == OperationKind.MERGE;
-    // If a lost commit has removed a reference to a merged node, that leads to the survivor.
-    if (chain.hasOriginalTree() || isTailMerge) {
+  void check(
+      Function<ListSelection, TreeFacts.References> reader,
+      Predicate<NodeId> isDiscarded,
+      Predicate<NodeId> hasSurvivor) {
+    if (chain.hasOriginalTree()) {
       return;
     }
+    // In a tail, such a reference had preceded the first commit too, and stays usable.
+    RecoveredWork recovered = chain.getRecoveredWork();
+    Predicate<NodeId> isExempt =
+        recovered != null && recovered.isExactOrder() ? hasSurvivor : _ -> false;
     ListSelection selection = ListSelection.NEWEST_REFERENCES;
     TreeFacts.References references;
     do {
       references = reader.apply(selection);
-      List<Fact> unseen = listNewestUnseen(references.listNewest(), isDiscarded);
+      List<Fact> unseen = listNewestUnseen(references.listNewest(), isDiscarded, isExempt);
       if (!unseen.isEmpty()) {
         throw new FailedGuard(
             GuardFailure.UNSEEN_CHANGE,
@@ -58,8 +59,11 @@ record ReferenceGuard(TreeFacts tree, FactHistory history, Chain chain, AuthorHi
   }
 
   private List<Fact> listNewestUnseen(
-      List<TreeFacts.Reference> references, Predicate<NodeId> isDiscarded) {
+      List<TreeFacts.Reference> references,
+      Predicate<NodeId> isDiscarded,
+      Predicate<NodeId> isExempt) {
     List<TreeFacts.Reference> newestFirst = new ArrayList<>(references);
+    newestFirst.removeIf(reference -> isExempt.test(reference.target()));
     newestFirst.sort(Comparator.comparing(TreeFacts.Reference::writer, Writer.ORDER).reversed());
     List<Fact> unseen = new ArrayList<>();
     Map<NodeId, Map<NodeId, List<Fact>>> fieldsBySource = new HashMap<>();

@@ -64,13 +64,30 @@ final class CompleteTailScriptTest extends ArchiveRestoreTestBase {
     assertThat(replayTail(Set.of()).values()).containsOnly(Outcome.COMMITTED);
   }
 
+  /** The erased name has no namesake, so a replayed merge would not combine the orders. */
   @Test
-  void repeatsTheDeleteOfAnErasure() {
-    transact("{'op':'set','node':'/draft','field':'phone','value':'1'}");
-    call("POST /v1/erasures/create", "{'node':'/draft','reason':'ticket','idempotencyKey':'e'}");
+  void holdsAMergeOfErasedNames() {
+    transact(
+        "{'op':'insert','parent':'/visit','name':'orders'},"
+            + "{'op':'insert','parent':'/draft','name':'orders'},"
+            + "{'op':'move','node':'/draft/order','parent':'/draft/orders'}");
+    cut = commitAndArchive(rep);
+    JsonNode merge = transact("{'op':'merge','node':'/draft','into':'/visit','withChildren':true}");
+    call(
+        "POST /v1/erasures/create",
+        "{'node':'%s','reason':'ticket','idempotencyKey':'e'}".formatted(draft));
     simulation.runFor(60_000);
 
-    assertThat(replayTail(Set.of()).values()).containsOnly(Outcome.COMMITTED);
+    assertThat(replayTail(Set.of())).containsEntry(getId(merge), Outcome.WAITING);
+  }
+
+  @Test
+  void holdsAPlainMergeOfAReferencedChildBehindAnExcludedEdit() {
+    transact("{'op':'set','node':'/visit','field':'order','value':{'ref':'/draft/order'}}");
+    JsonNode edit = transact("{'op':'set','node':'/visit','field':'order','value':null}");
+    JsonNode merge = transact("{'op':'merge','node':'/draft','into':'/visit'}");
+
+    assertThat(replayTail(Set.of(getId(edit)))).containsEntry(getId(merge), Outcome.WAITING);
   }
 
   @Test

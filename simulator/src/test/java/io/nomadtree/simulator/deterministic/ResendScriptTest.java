@@ -177,6 +177,21 @@ class ResendScriptTest extends ScriptedTestBase {
 
   @Test
   @ExpectedToFail(withExceptions = AssertionError.class)
+  void editBetweenTwoConcurrentEqualOnesCommits() {
+    SimulatedDevice clerk = addDevice(Principal.createAdministrator("clerk"));
+    BackupOperator.Backup backup = createBackup();
+    commit(office, tx -> tx.set(acme, "phone", "2"));
+    sync(clerk);
+    commit(clerk, tx -> tx.set(acme, "phone", "1"));
+    commit(rep, tx -> tx.set(acme, "phone", "2"));
+
+    restoreAndSyncInOrder(backup, office, rep, clerk);
+
+    assertInboxIsEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
   void editOfAnUncarriedFieldCommitsIfNothingElseHasWrittenIt() {
     rep.getDevice().subscribe(List.of(Subscription.newBuilder().setPath("/").setDepth(1).build()));
     BackupOperator.Backup backup = createBackup();

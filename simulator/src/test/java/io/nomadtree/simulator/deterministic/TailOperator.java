@@ -109,7 +109,7 @@ final class TailOperator {
             loader,
             plan.base().getHorizon(),
             plan.lostCeiling(),
-            plan.tail().completeThrough(),
+            plan.getCompleteThrough(),
             plan.tail().laterOrigins(),
             excludedIds);
     plan.tail().readChunks(operator.getReader(), replayer::replayChunk);
