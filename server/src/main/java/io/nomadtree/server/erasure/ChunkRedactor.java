@@ -157,7 +157,7 @@ final class ChunkRedactor {
     List<TransactionId> links = WorkOrigins.listLinks(head, stored.getVerdict());
     return stored.getVerdict().getRedirectsCount() > 0
         || reachesErasedPartition(stored, record)
-        || observesErasedPartition(stored)
+        || observesErasedPartition(stored, head)
         || (!links.isEmpty()
             && candidaciesByLinks.computeIfAbsent(
                 links,
@@ -167,11 +167,11 @@ final class ChunkRedactor {
                             each -> reachesErasedPartition(each, WorkOrigins.createRecord(each)))));
   }
 
-  private boolean observesErasedPartition(StoredTransaction stored) {
-    return TransactionRedactor.isFailure(stored.getVerdict())
-        && new ObservedWrites(origins)
-            .mapRetryTargets(WorkOrigins.createRecord(stored)).values().stream()
-                .anyMatch(node -> placementKeys.contains(node.placementKey()));
+  private boolean observesErasedPartition(StoredTransaction stored, Transaction head) {
+    ObservedWrites observed = new ObservedWrites(origins);
+    return observed.hasRedirectedWork(head)
+        && observed.mapRetryTargets(WorkOrigins.createRecord(stored)).values().stream()
+            .anyMatch(node -> placementKeys.contains(node.placementKey()));
   }
 
   /** {@code record} has at least the head of {@code stored}. */

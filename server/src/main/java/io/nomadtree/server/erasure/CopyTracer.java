@@ -1,6 +1,7 @@
 package io.nomadtree.server.erasure;
 
 import io.nomadtree.core.NodeId;
+import io.nomadtree.protocol.CommittedOperation;
 import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.server.proto.CopiedNode;
 import io.nomadtree.server.proto.InspectedNode;
@@ -105,7 +106,10 @@ public record CopyTracer(ErasureCalls calls, CopyFinder reverts, long timestamp)
                     .toList());
   }
 
-  /** Yields those of the merged {@code originals} whose fields their merge has copied. */
+  /**
+   * Yields those of the merged {@code originals} whose fields their merge has copied, or that it
+   * has combined by their names.
+   */
   CompletableFuture<List<CopiedNode>> listCopiedNodes(Map<NodeId, InspectedNode> originals) {
     return calls
         .inspectNodes(
@@ -118,20 +122,23 @@ public record CopyTracer(ErasureCalls calls, CopyFinder reverts, long timestamp)
                   (node, original) -> {
                     InspectedNode copy =
                         Objects.requireNonNull(survivors.get(getSurvivor(original)));
-                    // The fields of a copy that has ended can be in a further one.
-                    if (copy.getFieldsCount() > 0 || !copy.getIsLive()) {
-                      copy.getMergesList().stream()
-                          .filter(merge -> copy.getCreatorsList().contains(merge.getTransaction()))
-                          .filter(
-                              merge -> original.getEndingsList().contains(merge.getTransaction()))
-                          .limit(1)
-                          .forEach(
-                              merge ->
-                                  copied.add(
-                                      CopiedNode.newBuilder()
-                                          .setNode(node.toBytes())
-                                          .setMergeTimestamp(merge.getCommitTimestamp())
-                                          .build()));
+                    InspectedNode parent = originals.get(NodeId.of(original.getParent()));
+                    for (CommittedOperation merge : copy.getMergesList()) {
+                      TransactionId id = merge.getTransaction();
+                      // The fields of a copy that has ended can be in a further one.
+                      boolean isNeeded =
+                          node.isEnsured()
+                              ? copy.getCreatorsList().contains(id)
+                                  && (copy.getFieldsCount() > 0 || !copy.getIsLive())
+                              : parent != null && parent.getEndingsList().contains(id);
+                      if (isNeeded && original.getEndingsList().contains(id)) {
+                        copied.add(
+                            CopiedNode.newBuilder()
+                                .setNode(node.toBytes())
+                                .setMergeTimestamp(merge.getCommitTimestamp())
+                                .build());
+                        break;
+                      }
                     }
                   });
               return copied;

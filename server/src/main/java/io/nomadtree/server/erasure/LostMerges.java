@@ -13,9 +13,7 @@ import java.util.Set;
 final class LostMerges {
   private LostMerges() {}
 
-  /**
-   * Returns {@code document} without the members that have the only copy of a survivor's fields.
-   */
+  /** Returns {@code document} without the members whose fields or names a lost merge needs. */
   static ErasureDocument excludeOriginals(ErasureDocument document, long cut) {
     ErasureDocument.Builder result = document.toBuilder();
     ErasureExclusions.Builder exclusions =

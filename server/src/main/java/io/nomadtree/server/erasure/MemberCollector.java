@@ -281,14 +281,7 @@ final class MemberCollector {
     successors.removeAll(members.keySet());
     CopyTracer tracer = new CopyTracer(calls, copyFinder, query.getTimestamp());
     Map<NodeId, InspectedNode> originals = new TreeMap<>(members);
-    originals
-        .entrySet()
-        .removeIf(
-            each ->
-                each.getKey().equals(named)
-                    || !each.getKey().isEnsured()
-                    || each.getValue().getMergedInto().isEmpty()
-                    || !successors.contains(NodeId.of(each.getValue().getMergedInto())));
+    originals.keySet().removeIf(node -> !isMergedOut(node));
     return tracer
         .listAttachments(successors)
         .thenCombine(
@@ -301,6 +294,19 @@ final class MemberCollector {
                   .forEach(erasure.getExclusionsBuilder()::addSharedAttachments);
               return new Members(createDocument(successors), predecessors, unknownFields);
             });
+  }
+
+  /** Returns whether the merges of {@code member} lead to a node outside the erasure. */
+  private boolean isMergedOut(NodeId member) {
+    Set<NodeId> visited = new HashSet<>();
+    NodeId node = member;
+    for (InspectedNode result; (result = members.get(node)) != null; ) {
+      if (result.getMergedInto().isEmpty() || !visited.add(node)) {
+        return false;
+      }
+      node = NodeId.of(result.getMergedInto());
+    }
+    return true;
   }
 
   /** An ensure can open its node again, which ends the forwarding. */

@@ -1,6 +1,7 @@
 package io.nomadtree.server.erasure;
 
 import io.nomadtree.core.NodeId;
+import io.nomadtree.core.Resolutions;
 import io.nomadtree.core.TransactionIds;
 import io.nomadtree.core.Values;
 import io.nomadtree.protocol.Operation;
@@ -9,7 +10,6 @@ import io.nomadtree.protocol.SetField;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.server.proto.StoredTransaction;
 import io.nomadtree.server.redaction.Redaction;
-import io.nomadtree.server.redaction.TransactionRedactor;
 import io.nomadtree.server.shard.TransactionHeads;
 import io.nomadtree.server.tree.Cell;
 import java.util.HashMap;
@@ -19,8 +19,8 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A failed set holds the value that it has observed. That can be the value of a pending
- * predecessor, which a retry has since redirected to another node, and then belongs to that node.
+ * A set holds the value that it has observed. That can be the value of a pending predecessor, which
+ * a retry has since redirected to another node, and then belongs to that node.
  */
 record ObservedWrites(WorkOrigins origins) {
   private static final int MAX_PREDECESSOR_COUNT = 1000;
@@ -29,7 +29,7 @@ record ObservedWrites(WorkOrigins origins) {
   Map<Cell, NodeId> mapRetryTargets(OutboxRecord record) {
     Map<Cell, NodeId> targetsByCell = new HashMap<>();
     Set<Cell> cells = new HashSet<>();
-    if (TransactionRedactor.isFailure(record.getVerdict())) {
+    if (hasRedirectedWork(record.getTransaction())) {
       for (Operation operation : record.getTransaction().getOperationsList()) {
         Cell cell = findCell(operation.getSet());
         if (cell != null && hasObservedValue(operation.getSet())) {
@@ -86,6 +86,12 @@ record ObservedWrites(WorkOrigins origins) {
     }
     result.getMetadataBuilder().setIsRedacted(true);
     return result.build();
+  }
+
+  /** Returns whether the store that has made {@code head} has known work with a redirect. */
+  boolean hasRedirectedWork(Transaction head) {
+    long homeKey = Resolutions.getFirstAttempt(head).getHomeKey();
+    return origins.redactions().stream().anyMatch(each -> each.hasRedirectedWork(homeKey));
   }
 
   private @Nullable Transaction findFirstAttempt(Transaction transaction) {

@@ -8,6 +8,7 @@ import io.nomadtree.server.proto.RedirectedWork;
 import io.nomadtree.server.proto.StoredErasure;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -18,6 +19,7 @@ public final class Redaction {
   private final StoredErasure erasure;
   private final byte[] nodes;
   private final Set<String> fields;
+  private final Set<Long> redirectingHomeKeys = new HashSet<>();
   private final Set<ByteString> forwardedNodes;
   private final Map<TransactionId, Map<NodeId, NodeId>> redirectsByWork = new HashMap<>();
 
@@ -27,6 +29,7 @@ public final class Redaction {
     fields = Set.copyOf(erasure.getFieldsList());
     forwardedNodes = Set.copyOf(erasure.getForwardedNodesList());
     for (RedirectedWork work : erasure.getRedirectedWorkList()) {
+      redirectingHomeKeys.add(work.getFirstAttempt().getHomeKey());
       redirectsByWork
           .computeIfAbsent(work.getFirstAttempt(), _ -> new HashMap<>())
           .put(NodeId.of(work.getFrom()), NodeId.of(work.getTo()));
@@ -69,6 +72,11 @@ public final class Redaction {
   /** Returns whether an addition on {@code node} reaches a survivor that is not erased. */
   boolean isForwardedOut(ByteString node) {
     return forwardedNodes.contains(node);
+  }
+
+  /** Returns whether {@link #getRedirects} has work of the store with {@code homeKey}. */
+  public boolean hasRedirectedWork(long homeKey) {
+    return redirectingHomeKeys.contains(homeKey);
   }
 
   public boolean isWhole() {

@@ -98,7 +98,7 @@ record FieldGuards(
   /** It neither reads nor writes its field. A resend's claim proves that its guard has held. */
   private void evaluateErased(DecodedOperation.FieldAccess field, Cell cell, Writer writer) {
     RecoveredWork work = chain.getRecoveredWork();
-    boolean hasHeld = work != null && work.isResend() && !work.claim().getHasUnknownFallbacks();
+    boolean hasHeld = work != null && work.hasClaimedOutcomes();
     GuardFailure failure = hasHeld ? null : field.checkGuard(Values.ABSENT);
     if (failure != null && field.otherwise().isEmpty()) {
       throw createFailure(failure, cell, (_, _) -> true);

@@ -53,6 +53,16 @@ public record RecoveredWork(
         .toList();
   }
 
+  /**
+   * Returns whether the claim shows a commit, and each fallback of it. For work that only can have
+   * committed, the server makes up a claim above the base, which is then the origin.
+   */
+  boolean hasClaimedOutcomes() {
+    return isResend()
+        && stamp.getOrigin() >= claim.getTimestamp()
+        && !claim.getHasUnknownFallbacks();
+  }
+
   /** Returns whether the work of {@code writer}, which is other work, had followed or seen this. */
   boolean hasSuccessor(Writer writer) {
     Stamp other = writer.stamp();

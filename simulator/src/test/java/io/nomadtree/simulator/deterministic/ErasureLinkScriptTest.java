@@ -310,6 +310,29 @@ class ErasureLinkScriptTest extends ErasureTestBase {
     assertThat(listCopies(store, NOTE)).isEmpty();
   }
 
+  @Test
+  void erasesTheRedirectedValueThatACommittedEditHasObserved() {
+    TransactionId first =
+        queue(
+            tx -> {
+              tx.set(bolt, "note", NOTE);
+              tx.insert(west, "taken", Map.of());
+            });
+    TransactionId correction = queue(tx -> tx.set(bolt, "note", "public-note"));
+    NodeId[] namesake = new NodeId[1];
+    commit(office, tx -> namesake[0] = tx.insert(west, "taken", Map.of()));
+    assertThat(getVerdict(rep, correction).getStatus()).isEqualTo(VerdictStatus.COMMITTED);
+    commit(office, tx -> tx.delete(namesake[0]));
+    sync(rep);
+    retry(first, bolt, customer);
+    sync(rep);
+
+    complete(operator.erase(customer, "note"));
+
+    assertThat(listCopies(store, NOTE)).isEmpty();
+    assertThat(getFields(rep, bolt).get("note").getText()).isEqualTo("public-note");
+  }
+
   private void pruneHistory() {
     cluster.setRetention(new RetentionPolicy(Duration.ofSeconds(1), Duration.ofMinutes(1)));
     restartNodes();

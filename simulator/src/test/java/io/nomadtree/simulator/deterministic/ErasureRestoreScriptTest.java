@@ -199,10 +199,7 @@ class ErasureRestoreScriptTest extends ErasureTestBase {
     commit(office, tx -> tx.set(tx.ensure(customer, "terms"), "discount", "twelve"));
     awaitBaseThrough(1);
     long beforeMerge = commitAndArchive(office).getTimestamp();
-    callOffice(
-        "POST /v1/transact",
-        "{'idempotencyKey':'1','operations':[{'op':'merge','node':'%s','into':'%s','withChildren':true}]}"
-            .formatted(customer, bolt));
+    mergeWithoutDevice(customer, bolt);
     long afterMerge = commitAndArchive(office).getTimestamp();
     StoredErasure erasure = operator.awaitRewrite(operator.erase(customer));
 
@@ -237,6 +234,52 @@ class ErasureRestoreScriptTest extends ErasureTestBase {
     complete(erasure);
 
     assertThat(listCopies(target.store, SECRET + "-note")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsTheFirstOriginalOfTwoLostMerges(boolean erasesOnlyTheOriginal) {
+    NodeId[] last = new NodeId[1];
+    NodeId terms = NodeId.ofEnsured(customer, "terms");
+    commit(office, tx -> tx.set(tx.ensure(customer, "terms"), "discount", "twelve"));
+    commit(office, tx -> last[0] = tx.insert(west, "last", Map.of()));
+    awaitBaseThrough(1);
+    long cut = commitAndArchive(office).getTimestamp();
+    mergeWithoutDevice(customer, bolt);
+    mergeWithoutDevice(bolt, last[0]);
+    StoredErasure erasure =
+        operator.awaitRewrite(operator.erase(erasesOnlyTheOriginal ? terms : bolt));
+
+    restoreToCut(cut);
+
+    assertThat(complete(erasure).getExclusions().getMovedNodesList()).contains(terms.toBytes());
+    assertThat(getFields(office, terms)).containsKey("discount");
+  }
+
+  @Test
+  void keepsTheNameByWhichALostMergeHadCombinedTwoChildren() {
+    NodeId[] orders = new NodeId[1];
+    commit(office, tx -> orders[0] = tx.insert(customer, "orders", Map.of()));
+    commit(office, tx -> tx.insert(bolt, "orders", Map.of()));
+    awaitBaseThrough(1);
+    long cut = commitAndArchive(office).getTimestamp();
+    mergeWithoutDevice(customer, bolt);
+    StoredErasure erasure = operator.awaitRewrite(operator.erase(customer));
+
+    Target target = restoreToCut(cut);
+
+    assertThat(complete(erasure).getExclusions().getMovedNodesList()).contains(orders[0].toBytes());
+    assertThat(office.getDevice().<String>read(view -> view.getNode(orders[0]).name()))
+        .isEqualTo("orders");
+    assertThat(listCopies(target.store, PHONE)).isEmpty();
+  }
+
+  /** No device resends it after a restore. */
+  private void mergeWithoutDevice(NodeId duplicate, NodeId survivor) {
+    callOffice(
+        "POST /v1/transact",
+        "{'idempotencyKey':'%1$s','operations':[{'op':'merge','node':'%1$s','into':'%2$s','withChildren':true}]}"
+            .formatted(duplicate, survivor));
   }
 
   @Test
