@@ -115,7 +115,10 @@ final class Chain {
   /** Returns whether it is a resend whose claim has the outcome of each guard. */
   boolean hasClaimedOutcomes() {
     Recovery recovery = getRecovery();
-    return recovery != null && recovery.isResend() && !recovery.claim().getHasUnknownFallbacks();
+    return recovery != null
+        && recovery.isResend()
+        && recovery.stamp().getOrigin() >= recovery.claim().getTimestamp()
+        && !recovery.claim().getHasUnknownFallbacks();
   }
 
   /** Returns whether the next operation passes by its new value, or by its node having ended. */
