@@ -332,9 +332,12 @@ final class Admission {
       retrySchedule.recordDequeue();
     }
 
-    /** The request's memory then counts as a download's. */
+    /**
+     * The request's memory then counts as a download's. One that could never fit in the downloads'
+     * half counts as a quarter, and the capacity admits no second one.
+     */
     void beginDownload() {
-      downloadBytes = reservedBytes;
+      downloadBytes = reservedBytes <= capacityBytes / 2 ? reservedBytes : capacityBytes / 4;
       if (totalDownloadBytes.addAndGet(downloadBytes) > capacityBytes / 2) {
         throw new NomadtreeException(
             ErrorCode.OVERLOADED,

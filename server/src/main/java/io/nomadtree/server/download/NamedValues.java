@@ -34,6 +34,9 @@ public final class NamedValues {
   /** The heap of a parsed scope and its tasks, for each byte of a value. */
   private static final int HEAP_BYTES_PER_BYTE = 12;
 
+  /** A scope has an object and a map for each name of a path, however short the name is. */
+  private static final int HEAP_BYTES_PER_NAME = 256;
+
   private final ReadServices services;
   private final String subject;
   private final SyncRequest request;
@@ -126,11 +129,21 @@ public final class NamedValues {
     return value.getContent();
   }
 
-  /** Returns the requested subscriptions, or throws {@link MissingValueException}. */
+  /**
+   * Returns the requested subscriptions and reserves their scope, or throws {@link
+   * MissingValueException}.
+   */
   List<Subscription> getSubscriptions() {
-    return request.getSubscriptionsDigest().isEmpty()
-        ? request.getSubscriptionsList()
-        : parseSubscriptions(request.getSubscriptionsDigest());
+    List<Subscription> subscriptions =
+        request.getSubscriptionsDigest().isEmpty()
+            ? request.getSubscriptionsList()
+            : parseSubscriptions(request.getSubscriptionsDigest());
+    long scopeBytes = 0;
+    for (Subscription subscription : subscriptions) {
+      scopeBytes += ScopeMemory.estimateHeapBytes(subscription, HEAP_BYTES_PER_NAME);
+    }
+    memoryReserver.accept(scopeBytes);
+    return subscriptions;
   }
 
   /**

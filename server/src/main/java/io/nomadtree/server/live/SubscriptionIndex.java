@@ -3,6 +3,7 @@ package io.nomadtree.server.live;
 import io.nomadtree.core.Scope;
 import io.nomadtree.core.TreePaths;
 import io.nomadtree.protocol.Subscription;
+import io.nomadtree.server.download.ScopeMemory;
 import io.nomadtree.server.proto.ChangedPath;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -16,6 +17,12 @@ import java.util.function.BiConsumer;
  * group, so a change to the price list costs one test and not one for each device. Not thread-safe.
  */
 final class SubscriptionIndex<W> {
+  /** A trie node with its two maps, and a level of the group's scope. */
+  private static final int HEAP_BYTES_PER_NAME = 480;
+
+  private static final int HEAP_BYTES_PER_GROUP = 320;
+  private static final int HEAP_BYTES_PER_MEMBER = 128;
+
   /** The watchers of one subscription. */
   private final class Group {
     final Scope scope;
@@ -41,12 +48,36 @@ final class SubscriptionIndex<W> {
   }
 
   private final TrieNode root = new TrieNode();
+  private long heapBytes;
+
+  /** Returns what a watcher of {@code subscription} adds if it is the first one. */
+  static long estimateMaxBytes(Subscription subscription) {
+    return estimateGroupBytes(subscription) + estimateMemberBytes(subscription);
+  }
+
+  private static long estimateGroupBytes(Subscription subscription) {
+    return HEAP_BYTES_PER_GROUP + ScopeMemory.estimateHeapBytes(subscription, HEAP_BYTES_PER_NAME);
+  }
+
+  /** Each watcher keeps its own message. */
+  private static long estimateMemberBytes(Subscription subscription) {
+    return HEAP_BYTES_PER_MEMBER
+        + ScopeMemory.estimateHeapBytes(subscription, /* bytesPerName= */ 0);
+  }
+
+  long getHeapBytes() {
+    return heapBytes;
+  }
 
   void addWatcher(Subscription subscription, W watcher) {
     TrieNode node = root;
     for (String name : TreePaths.parse(subscription.getPath())) {
       node = node.children.computeIfAbsent(name, _ -> new TrieNode());
     }
+    heapBytes +=
+        node.groups.containsKey(subscription)
+            ? estimateMemberBytes(subscription)
+            : estimateMaxBytes(subscription);
     node.groups.computeIfAbsent(subscription, Group::new).watchers.add(watcher);
   }
 
@@ -89,6 +120,10 @@ final class SubscriptionIndex<W> {
       node.groups.computeIfPresent(
           subscription,
           (_, group) -> group.watchers.remove(watcher) && group.watchers.isEmpty() ? null : group);
+      heapBytes -=
+          node.groups.containsKey(subscription)
+              ? estimateMemberBytes(subscription)
+              : estimateMaxBytes(subscription);
     } else {
       List<String> rest = names.subList(1, names.size());
       node.children.computeIfPresent(

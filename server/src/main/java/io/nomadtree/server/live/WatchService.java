@@ -17,6 +17,7 @@ import io.nomadtree.server.proto.ShardNotice;
 import io.nomadtree.server.rpc.Futures;
 import io.nomadtree.server.rpc.ShardRouter;
 import io.nomadtree.server.runtime.Environment;
+import io.nomadtree.server.runtime.NodeMemory;
 import io.nomadtree.server.runtime.Scheduler;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -27,7 +28,6 @@ import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,8 +47,7 @@ public final class WatchService {
   /** An outage can cause a partial gap with each commit, and each makes all devices sync. */
   private static final long PARTIAL_GAP_INTERVAL_MILLIS = 30_000;
 
-  /** Bounds the heap of the index. A name in a subscribed or excluded path counts as one. */
-  private static final int MAX_NAME_COUNT = 2_000_000;
+  private static final int INDEX_HEAP_DIVISOR = 8;
 
   /** Pending in place of a timestamp if a change may have been missed. It absorbs timestamps. */
   private static final long UNKNOWN_TIMESTAMP = Long.MAX_VALUE;
@@ -67,23 +66,14 @@ public final class WatchService {
       this.subscriptions = subscriptions;
       this.sink = sink;
     }
-
-    long countNames() {
-      return subscriptions.stream()
-          .flatMap(
-              subscription ->
-                  Stream.concat(
-                      Stream.of(subscription.getPath()),
-                      subscription.getExcludedPathsList().stream()))
-          .mapToLong(path -> path.chars().filter(character -> character == '/').count())
-          .sum();
-    }
   }
 
   private final Environment environment;
   private final Scheduler scheduler;
   private final ShardRouter router;
   private final Notices notices;
+  private final long maxIndexBytes;
+  private final NodeMemory.Charge indexCharge;
   private final SubscriptionIndex<Watcher> index = new SubscriptionIndex<>();
 
   /** Ordered by the time of the last frame. */
@@ -95,13 +85,15 @@ public final class WatchService {
   /** Null while there is no stream. */
   private @Nullable ShardFollower follower;
 
-  private long nameCount;
   private long nextPartialGapMillis = Long.MIN_VALUE;
   private boolean hasPartialGap;
   private int silentTickCount;
   private boolean isClosed;
 
-  public WatchService(ShardRouter router, Notices notices, Environment environment) {
+  public WatchService(
+      ShardRouter router, Notices notices, Environment environment, NodeMemory memory) {
+    maxIndexBytes = memory.getHeapBytes() / INDEX_HEAP_DIVISOR;
+    indexCharge = memory.new Charge();
     this.router = router;
     this.notices = notices;
     this.environment = environment;
@@ -114,6 +106,9 @@ public final class WatchService {
    */
   public CompletableFuture<Void> watch(
       Principal principal, WatchRequest request, Consumer<WatchFrame> sink) {
+    if (estimateIndexBytes(request.getSubscriptionsList()) > maxIndexBytes) {
+      throw createFullIndexError();
+    }
     Scope.of(request.getSubscriptionsList());
     Grants grants = Grants.of(principal);
     List<Subscription> readable =
@@ -143,15 +138,12 @@ public final class WatchService {
       watcher.end.completeExceptionally(EndedTokens.createRevokedError(watcher.subject));
       return;
     }
-    if (nameCount + watcher.countNames() > MAX_NAME_COUNT) {
-      watcher.end.completeExceptionally(
-          new NomadtreeException(
-              ErrorCode.OVERLOADED,
-              "the node is at its limit of " + MAX_NAME_COUNT + " names in watched paths"));
+    if (index.getHeapBytes() + estimateIndexBytes(watcher.subscriptions) > maxIndexBytes) {
+      watcher.end.completeExceptionally(createFullIndexError());
       return;
     }
-    nameCount += watcher.countNames();
     watcher.subscriptions.forEach(subscription -> index.addWatcher(subscription, watcher));
+    indexCharge.setBytes(index.getHeapBytes());
     watcher.lastFrameMillis = environment.getMonotonicMillis();
     watchers.add(watcher);
     pendingTimestamps.put(watcher, UNKNOWN_TIMESTAMP);
@@ -164,9 +156,19 @@ public final class WatchService {
     }
   }
 
+  private static long estimateIndexBytes(List<Subscription> subscriptions) {
+    return subscriptions.stream().mapToLong(SubscriptionIndex::estimateMaxBytes).sum();
+  }
+
+  private NomadtreeException createFullIndexError() {
+    return new NomadtreeException(
+        ErrorCode.OVERLOADED,
+        "the node is at its limit of %d MB for watched paths".formatted(maxIndexBytes >> 20));
+  }
+
   private void removeWatcher(Watcher watcher) {
-    nameCount -= watcher.countNames();
     watcher.subscriptions.forEach(subscription -> index.removeWatcher(subscription, watcher));
+    indexCharge.setBytes(index.getHeapBytes());
     watchers.remove(watcher);
     pendingTimestamps.remove(watcher);
   }

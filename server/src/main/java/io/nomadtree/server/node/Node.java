@@ -219,7 +219,8 @@ final class Node implements AutoCloseable {
 
     statusSource = service::describeNode;
     WatchService watches =
-        new WatchService(service.getReadServices().router(), service.getNotices(), environment);
+        new WatchService(
+            service.getReadServices().router(), service.getNotices(), environment, memory);
     ClusterMonitor monitor = new ClusterMonitor(service, environment, transport);
     SalvageService salvage =
         new SalvageService(nodeId, replication, service.getTopology(), environment.getBulkPool());

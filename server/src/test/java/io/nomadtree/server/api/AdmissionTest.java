@@ -371,6 +371,17 @@ class AdmissionTest {
   }
 
   @Test
+  void admitsADownloadAboveHalfOfTheMemoryBesideUsualOnes() {
+    Ticket large = admission.admitRequest(ADMINISTRATOR);
+    large.reserveMemory(10 << 20);
+    Ticket usual = admission.admitRequest(REP);
+    usual.reserveMemory(1 << 20);
+
+    assertThatCode(large::beginDownload).doesNotThrowAnyException();
+    assertThatCode(usual::beginDownload).doesNotThrowAnyException();
+  }
+
+  @Test
   void keepsHalfOfTheMemoryFromDownloads() {
     Ticket download = admission.admitRequest(ADMINISTRATOR);
     download.reserveMemory(8 << 20);

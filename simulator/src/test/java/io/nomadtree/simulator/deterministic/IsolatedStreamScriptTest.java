@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.nomadtree.protocol.Subscription;
 import io.nomadtree.protocol.WatchRequest;
 import io.nomadtree.server.live.WatchService;
+import io.nomadtree.server.runtime.NodeMemory;
 import io.nomadtree.server.sync.NodeCore;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -20,7 +21,8 @@ class IsolatedStreamScriptTest extends ScriptedTestBase {
         new WatchService(
                 node.getReadServices().router(),
                 node.getNotices(),
-                simulation.getNode(1).getProcess())
+                simulation.getNode(1).getProcess(),
+                NodeMemory.createUnlimited())
             .watch(SimulatedCluster.OPERATOR, request, _ -> {});
 
     simulation.getNode(2).pause();

@@ -17,6 +17,7 @@ import io.nomadtree.server.proto.AttemptKey;
 import io.nomadtree.server.proto.Finish;
 import io.nomadtree.server.proto.RpcMessage;
 import io.nomadtree.server.retention.RetentionPolicy;
+import io.nomadtree.server.runtime.NodeMemory;
 import io.nomadtree.server.runtime.Transport;
 import io.nomadtree.server.simulation.Simulation;
 import io.nomadtree.server.storage.Messages;
@@ -179,7 +180,8 @@ abstract class OutageTestBase {
         new WatchService(
                 node.getReadServices().router(),
                 node.getNotices(),
-                simulation.getNode(nodeId).getProcess())
+                simulation.getNode(nodeId).getProcess(),
+                NodeMemory.createUnlimited())
             .watch(
                 SimulatedCluster.OPERATOR,
                 WatchRequest.newBuilder()

@@ -20,6 +20,7 @@ import io.nomadtree.server.inspection.FeedPoll;
 import io.nomadtree.server.live.WatchService;
 import io.nomadtree.server.proto.FeedPage;
 import io.nomadtree.server.retention.RetentionPolicy;
+import io.nomadtree.server.runtime.NodeMemory;
 import io.nomadtree.server.simulation.MemoryObjectStore;
 import io.nomadtree.server.simulation.Simulation;
 import io.nomadtree.server.sync.NodeCore;
@@ -120,7 +121,8 @@ abstract class ShardedTestBase {
     return new WatchService(
             node.getReadServices().router(),
             node.getNotices(),
-            simulation.getNode(nodeId).getProcess())
+            simulation.getNode(nodeId).getProcess(),
+            NodeMemory.createUnlimited())
         .watch(
             Principal.createAdministrator(subject),
             WatchRequest.newBuilder()
