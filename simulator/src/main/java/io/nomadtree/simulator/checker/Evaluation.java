@@ -72,6 +72,7 @@ final class Evaluation {
   private final List<Write> merges = new ArrayList<>(0);
   private final Map<ByteString, Set<ModelNode>> passedNodesByNamedId = new LinkedHashMap<>(0);
   private final List<ModelNode> counterparts = new ArrayList<>(0);
+  private final List<ModelNode> searchedNodes = new ArrayList<>(0);
   private final List<Forwarding.Lookup> lookups = new ArrayList<>(0);
   private @Nullable FailedGuard failure;
   private @Nullable Outcome outcome;
@@ -152,6 +153,11 @@ final class Evaluation {
   /** Returns the passed nodes that stand for a named node, and not for one of its ancestors. */
   List<ModelNode> getCounterparts() {
     return counterparts;
+  }
+
+  /** Returns the live nodes below which forwarding has looked up a name. */
+  List<ModelNode> getSearchedNodes() {
+    return searchedNodes;
   }
 
   /** Returns the names that forwarding has resolved, also if the operation cannot be applied. */
@@ -490,6 +496,7 @@ final class Evaluation {
     Forwarding forwarding = Forwarding.follow(node);
     passedNodesByNamedId.put(node.getId(), forwarding.passedNodes());
     counterparts.addAll(forwarding.counterparts());
+    searchedNodes.addAll(forwarding.searchedNodes());
     lookups.addAll(forwarding.lookups());
     ModelNode reopenable = chain.isRecovered() ? forwarding.findMergedEnsuredNode() : null;
     if (reopenable != null) {

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param blocker without a target, the node whose ending fails the operation
  * @param passedNodes the ended nodes on the path
  * @param counterparts those of them that stand for the start node, and not for an ancestor
+ * @param searchedNodes the live nodes below which it has looked up a name, with or without a holder
  * @param lookups the names that it has resolved, with their holders
  */
 record Forwarding(
@@ -25,6 +26,7 @@ record Forwarding(
     ModelNode blocker,
     Set<ModelNode> passedNodes,
     Set<ModelNode> counterparts,
+    Set<ModelNode> searchedNodes,
     List<Lookup> lookups) {
   record Lookup(ModelNode parent, String name, ModelNode holder) {}
 
@@ -34,17 +36,19 @@ record Forwarding(
   static Forwarding follow(ModelNode start) {
     Set<ModelNode> passedNodes = new LinkedHashSet<>();
     Set<ModelNode> counterparts = new LinkedHashSet<>();
+    Set<ModelNode> searchedNodes = new LinkedHashSet<>();
     List<Lookup> lookups = new ArrayList<>(0);
     Deque<String> names = new ArrayDeque<>();
     ModelNode node = start;
     for (int step = 0; node != null && step < MAX_STEP_COUNT; step++) {
       Position.Ending ending = node.getPosition().ending();
       if (ending == null && names.isEmpty()) {
-        return new Forwarding(node, start, passedNodes, counterparts, lookups);
+        return new Forwarding(node, start, passedNodes, counterparts, searchedNodes, lookups);
       }
       if (ending == null) {
         ModelNode parent = node;
         String name = names.removeFirst();
+        searchedNodes.add(parent);
         node = findHolder(parent, name);
         if (node != null) {
           lookups.add(new Lookup(parent, name, node));
@@ -56,7 +60,7 @@ record Forwarding(
         counterparts.add(node);
       }
       if (ending.into() == null) {
-        return new Forwarding(null, node, passedNodes, counterparts, lookups);
+        return new Forwarding(null, node, passedNodes, counterparts, searchedNodes, lookups);
       }
       boolean isNamed = true;
       for (; !node.equals(ending.top()); node = Objects.requireNonNull(node.getParent())) {
@@ -65,7 +69,7 @@ record Forwarding(
       }
       node = isNamed ? ending.into() : null;
     }
-    return new Forwarding(null, start, passedNodes, counterparts, lookups);
+    return new Forwarding(null, start, passedNodes, counterparts, searchedNodes, lookups);
   }
 
   /**

@@ -36,8 +36,8 @@ final class SuccessorSearch {
       evaluation.getPassedNodes(id).forEach(node -> search.checkUse(node.getId()));
     }
     evaluation.getRedirects().stream().map(Redirect::getTo).forEach(search::checkUse);
+    evaluation.getSearchedNodes().forEach(node -> search.checkUse(node.getId()));
     for (Forwarding.Lookup lookup : evaluation.getLookups()) {
-      search.checkUse(lookup.parent().getId());
       search.checkChildren(
           lookup.parent(), position -> position.holdsName(lookup.parent(), lookup.name()));
     }

@@ -115,6 +115,25 @@ class ForgedNameLookupTest {
     scenario.assertJudged(waits);
   }
 
+  @Test
+  void lookupWithoutAHolderCanNameTheDeleteOfItsSurvivor() {
+    ByteString survivor = office.commit(ensure(EAST, "survivor")).getNodeId(0);
+    long cut = scenario.getLastTimestamp();
+    rep.advanceBase();
+    Upload lost = rep.commit(createReference());
+    office.advanceBase();
+    Upload later = office.commit(delete(survivor));
+    scenario.restoreBackup(cut);
+    Upload successor = office.resend(later).commit();
+    office.advanceBase();
+    office.commit(ensure(EAST, "survivor"));
+    mergeAcme(survivor);
+
+    rep.resend(lost).waitFor(successor.getOperation(0), 0);
+
+    scenario.assertPasses();
+  }
+
   private long mergeAcme(ByteString survivor) {
     office.advanceBase();
     office.commit(merge(ACME, survivor));
