@@ -222,20 +222,20 @@ public final class TransactionRedactor {
    * like its write in the tree. A later one names a member, or a duplicate that was no member.
    */
   private boolean erasesField(int index, ByteString encodedNode, String field) {
-    List<ByteString> targets =
+    List<ByteString> allTargets =
         verdict.getRedirectsList().stream()
             .filter(
                 redirect ->
-                    verdict.getTimestamp() <= redaction.getThrough()
-                        && redirect.getOperationIndex() == index
-                        && redirect.getFrom().equals(encodedNode))
+                    redirect.getOperationIndex() == index && redirect.getFrom().equals(encodedNode))
             .map(Redirect::getTo)
             .toList();
+    List<ByteString> targets =
+        verdict.getTimestamp() <= redaction.getThrough() ? allTargets : List.of();
     // The amount is part of the target's value, so the feed must report it while that stays.
     boolean belongsToTarget =
-        isAppliedAddition(index)
-            ? !targets.isEmpty() || redaction.isForwardedOut(encodedNode)
-            : isUndecidedAddition(index) && redaction.isForwardedOut(encodedNode);
+        redaction.isForwardedOut(encodedNode)
+            ? isUndecidedAddition(index) || (isAppliedAddition(index) && !allTargets.isEmpty())
+            : isAppliedAddition(index) && !targets.isEmpty();
     return Stream.concat(
             belongsToTarget ? Stream.empty() : Stream.of(encodedNode), targets.stream())
         .map(TransactionRedactor::toNode)

@@ -229,6 +229,7 @@ class ErasureRetryScriptTest extends ErasureTestBase {
 
   @Test
   void lateAdditionOnAnErasedDuplicateBelongsToTheSurvivorIfItCommits() {
+    commit(rep, tx -> tx.add(customer, "debt", 123_454_321));
     TransactionId order = queue(tx -> tx.add(customer, "balance", -7, Bounds.atLeast(0)));
     TransactionId refused =
         queue(
@@ -247,6 +248,7 @@ class ErasureRetryScriptTest extends ErasureTestBase {
     assertThat(getFields(rep, bolt).get("balance").getDecimal()).isEqualTo("3");
     assertThat(callOffice("GET /v1/feed", "{}").findValuesAsText("delta")).contains("-7");
     assertThat(listCopies(store, "987654321")).isEmpty();
+    assertThat(listCopies(store, "123454321")).isEmpty();
     assertThat(listCopies(store, PHONE)).isEmpty();
   }
 
