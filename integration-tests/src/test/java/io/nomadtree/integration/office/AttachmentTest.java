@@ -243,7 +243,9 @@ class AttachmentTest extends OfficeTestBase {
     // A restore or a copy writes the same objects again.
     String name =
         UploadName.getNodeDirectory(saved.attachment.node())
-            + getDirectory(saved.attachment).toFile().list()[0];
+            + getDirectory(saved.attachment)
+                .toFile()
+                .list((_, each) -> !each.endsWith(".parts"))[0];
     String content =
         admin.post("/v1/attachments/objects", "{'get':'%s'}", name).get("content").asText();
     Files.delete(ClusterTestBase.getSharedDirectory().resolve("archive").resolve(name));
