@@ -300,7 +300,7 @@ final class Evaluator {
       try {
         enforcer.collectRenamedFields(
             fields, () -> evaluateOperation(operation, writer, /* isIncomplete= */ true));
-      } catch (MissingFact | Failure | MissingHeaderException _) {
+      } catch (MissingFact | Failure _) {
         // The verdict is decided, and a missing fact causes another round. The tree is inconsistent
         // after a merge that has failed halfway.
       }

@@ -74,10 +74,10 @@ final class SubtreeCollector {
     List<NodeId> linkedChildren = stored.getLinkedChildrenList().stream().map(NodeId::of).toList();
     tree.requireHistories(linkedChildren);
     for (NodeId child : linkedChildren) {
-
-      // This waits for a child that its shard has yet to create.
-      tree.getHeader(child);
-      overlay.addNode(child);
+      // This waits for a child that its shard has yet to create. A lost one has nothing to discard.
+      if (tree.findHeader(child) != null) {
+        overlay.addNode(child);
+      }
     }
     for (ChangedNode changed : stored.getChangedNodesList()) {
       NodeId node = NodeId.of(changed.getNode());

@@ -22,6 +22,7 @@ import io.nomadtree.server.tree.FieldVersion;
 import io.nomadtree.server.tree.Header;
 import io.nomadtree.server.tree.NodeHistory;
 import io.nomadtree.server.tree.Writer;
+import io.nomadtree.server.validation.Failure;
 import io.nomadtree.server.validation.MissingFact;
 import io.nomadtree.server.validation.TreeFacts;
 import java.util.ArrayList;
@@ -295,17 +296,29 @@ final class WorkingTree implements TreeFacts {
 
   @Override
   public Header getHeader(NodeId node) {
-    NodeHistory history = getHistory(node);
-    if (history.isEmpty()) {
-      confirmAbsent(node);
-      if (!needs.hasFactQueries() && getNode(node).stored == null) {
-        // It only looks new: a transaction of the chunk has reused the nonce in its ID.
-        requestHistory(node, Lock.READ);
-      }
-      // An operation that lacked a fact stopped halfway, which the later ones can notice.
-      throw needs.hasFactQueries() ? new MissingFact() : new MissingHeaderException(node);
+    Header header = findHeader(node);
+    if (header == null) {
+      throw Failure.createPartlyLost("the tree refers to node " + node + ", which has no header");
     }
-    return history.getLatest();
+    return header;
+  }
+
+  @Override
+  public @Nullable Header findHeader(NodeId node) {
+    NodeHistory history = getHistory(node);
+    if (!history.isEmpty()) {
+      return history.getLatest();
+    }
+    confirmAbsent(node);
+    if (!needs.hasFactQueries() && getNode(node).stored == null) {
+      // It only looks new: a transaction of the chunk has reused the nonce in its ID.
+      requestHistory(node, Lock.READ);
+    }
+    // An operation that lacked a fact stopped halfway, which the later ones can notice.
+    if (needs.hasFactQueries()) {
+      throw new MissingFact();
+    }
+    return null;
   }
 
   /**

@@ -8,6 +8,7 @@ import io.nomadtree.core.codec.WireWriter;
 import io.nomadtree.server.proto.ChangePosition;
 import io.nomadtree.server.storage.Messages;
 import io.nomadtree.server.tree.Ancestry;
+import io.nomadtree.server.tree.Header;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
@@ -142,10 +143,16 @@ record ScanTask(
     return new ScanTask(nextKind, node, previous, scope, nextPosition);
   }
 
-  /** Returns whether the node began its partition, and the scope has all nodes below it. */
+  /**
+   * Returns whether the node began its partition, and the scope has all nodes below it. A link can
+   * lead to a node that a forced rejoin has lost.
+   */
   boolean carriesWholePartition(Ancestry ancestry) {
-    return scope.carriesWholeSubtree()
-        && Ancestry.getLocalParent(node, ancestry.getHistory(node).headers().getFirst()) == null;
+    if (!scope.carriesWholeSubtree()) {
+      return false;
+    }
+    List<Header> headers = ancestry.getHistory(node).headers();
+    return !headers.isEmpty() && Ancestry.getLocalParent(node, headers.getFirst()) == null;
   }
 
   /** Returns the position of a task that reads a partition's changes. */

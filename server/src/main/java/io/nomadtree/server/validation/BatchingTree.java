@@ -5,6 +5,7 @@ import io.nomadtree.core.Values;
 import io.nomadtree.core.view.LiveTree;
 import io.nomadtree.protocol.Value;
 import io.nomadtree.server.tree.Cell;
+import io.nomadtree.server.tree.Header;
 import io.nomadtree.server.tree.NodeHistory;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -103,9 +104,15 @@ final class BatchingTree implements LiveTree {
         () -> {
           Collection<NodeId> children = tree.getChildren(node, 0).live();
           tree.requireHistories(children);
-          return children;
+          return children.stream().filter(child -> hasParent(child, node)).toList();
         },
         List.of());
+  }
+
+  /** The header decides if a forced rejoin has left an edge that contradicts it. */
+  private boolean hasParent(NodeId child, NodeId parent) {
+    Header header = tree.findHeader(child);
+    return header != null && !header.isTombstone() && header.parent().equals(parent);
   }
 
   @Override

@@ -76,6 +76,13 @@ public final class Failure extends RuntimeException {
         "a retry of work that waits after a restore can only apply or skip its operations; dismiss the work and enter it again instead");
   }
 
+  /** For an operation that meets an inconsistent tree, which no resend of it would repair. */
+  public static Failure createPartlyLost(String inconsistency) {
+    return createInvalid(
+        ErrorCode.PARTLY_LOST,
+        inconsistency + "; a forced rejoin by a release before 0.4.0 can have caused that");
+  }
+
   static Failure createHistoryPruned() {
     return createInvalid(
         ErrorCode.HISTORY_PRUNED, "the guard needs history below the retention horizon");

@@ -216,6 +216,10 @@ record PositionGuards(
       if (current.isRoot()) {
         return;
       }
+      // Floyd's method, which compares with the node at half the distance.
+      if (!path.isEmpty() && path.get(path.size() / 2).node().equals(current)) {
+        throw Failure.createPartlyLost("node " + current + " is its own ancestor");
+      }
       path.add(Fact.ofParent(current));
     }
     throw new FailedGuard(
@@ -247,8 +251,10 @@ record PositionGuards(
     TreeFacts.Slot slot = tree.getSlot(parent, spelling, /* isTaking= */ true);
     if (slot.isPresent() && !allowedHolder.equals(slot.child())) {
       NodeId holder = Objects.requireNonNull(slot.child());
-      // This waits for a holder that its shard has yet to create.
-      tree.getHeader(holder);
+      // This waits for a holder that its shard has yet to create. A lost one holds no name.
+      if (tree.findHeader(holder) == null) {
+        return;
+      }
       List<Fact> facts = new ArrayList<>(Fact.listPosition(holder));
       facts.add(Fact.ofParent(claimant));
       facts.add(Fact.ofName(claimant));

@@ -112,8 +112,17 @@ public interface TreeFacts extends Ancestry {
       References references,
       boolean mayHaveChanged) {}
 
-  /** Returns the latest header of a node that another node or a slot refers to. */
+  /**
+   * Returns the latest header of a node that another node or a slot refers to.
+   *
+   * @throws Failure with {@code PARTLY_LOST} if it has none
+   */
   Header getHeader(NodeId node);
+
+  /** As {@link #getHeader}, but returns null if the node is lost. */
+  default @Nullable Header findHeader(NodeId node) {
+    return getHeader(node);
+  }
 
   /** Asks for all missing histories of {@code nodes} at once. An empty one is then final. */
   void requireHistories(Collection<NodeId> nodes);
