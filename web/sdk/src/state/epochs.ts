@@ -61,6 +61,7 @@ export function advanceState(
     watermark,
     epoch,
     cursor,
+    pinProof: end.pinProof,
     scope,
     timeCorrections: end.timeCorrections,
     homeAddress: end.homeAddress,

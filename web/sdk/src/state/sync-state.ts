@@ -113,6 +113,7 @@ export class SyncState {
           homeKey,
           subscriptions,
           cursor,
+          pinProof: cursor.length === 0 ? store.state.pinProof : EMPTY,
           resumeToken,
           rulesDigest: store.state.rules?.digest ?? 0n,
           erasures: {

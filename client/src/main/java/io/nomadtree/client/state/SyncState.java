@@ -150,6 +150,7 @@ public final class SyncState {
             .setHomeKey(state.getHomeKey())
             .addAllSubscriptions(state.getSubscriptionsList())
             .setCursor(state.getCursor())
+            .setPinProof(state.getCursor().isEmpty() ? state.getPinProof() : ByteString.EMPTY)
             .setRulesDigest(state.getRules().getDigest())
             .setErasures(ErasureState.newBuilder().setRevision(state.getErasureRevision()))
             .setResumeToken(state.getResumeToken());
@@ -352,6 +353,7 @@ public final class SyncState {
         .setWatermark(end.getWatermark())
         .setEpoch(end.getEpoch())
         .setCursor(end.getCursor())
+        .setPinProof(end.getPinProof())
         .clearScope()
         .addAllScope(end.getScopeList())
         .setTimeCorrections(end.getTimeCorrections())

@@ -118,11 +118,25 @@ public final class Download {
   /** Returns null if {@code signed} is empty. Throws if this cluster did not issue it. */
   public static @Nullable CursorState verifyCursor(
       ReadServices services, SyncRequest request, ByteString signed) {
+    return verifyToken(services, request, TokenSigner.Purpose.CURSOR, signed);
+  }
+
+  /** Returns null if the request has no pin proof that this cluster has issued. */
+  public static @Nullable CursorState verifyPinProof(ReadServices services, SyncRequest request) {
+    try {
+      return verifyToken(services, request, TokenSigner.Purpose.PIN_PROOF, request.getPinProof());
+    } catch (NomadtreeException _) {
+      // The store keeps it after CURSOR_INVALID, and the download replaces it.
+      return null;
+    }
+  }
+
+  private static @Nullable CursorState verifyToken(
+      ReadServices services, SyncRequest request, TokenSigner.Purpose purpose, ByteString signed) {
     if (signed.isEmpty()) {
       return null;
     }
-    CursorState cursor =
-        services.signer().verify(TokenSigner.Purpose.CURSOR, signed, CursorState.parser());
+    CursorState cursor = services.signer().verify(purpose, signed, CursorState.parser());
     // A restored cluster can have other shards, and can have lost the record of the pin.
     return request.getEpoch() == 0 || request.getEpoch() == cursor.getEpoch()
         ? cursor

@@ -70,7 +70,7 @@ final class DownloadTokens {
     return scopes;
   }
 
-  /** Sets the scope and the cursor of {@code end}. {@code anchors} is empty if they are unknown. */
+  /** Sets the scope, the cursor and the pin proof of {@code end}. {@code anchors} is empty if they are unknown. */
   void completeEnd(SyncEnd.Builder end, CursorState.Builder cursor, ByteString anchors) {
     if (!request.hasNamedSubscriptions) {
       end.addAllScope(request.subscriptions);
@@ -92,6 +92,14 @@ final class DownloadTokens {
       }
     }
     end.setCursor(signer.sign(TokenSigner.Purpose.CURSOR, cursor.build()));
+    CursorState proof =
+        CursorState.newBuilder()
+            .setEpoch(cursor.getEpoch())
+            .setWatermark(cursor.getWatermark())
+            .setRegistration(cursor.getRegistration())
+            .setPin(cursor.getPin())
+            .build();
+    end.setPinProof(signer.sign(TokenSigner.Purpose.PIN_PROOF, proof));
   }
 
   private void embedScope(CursorState.Builder cursor, ByteString anchors) {

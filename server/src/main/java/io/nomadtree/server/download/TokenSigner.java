@@ -31,6 +31,7 @@ public final class TokenSigner {
   /** The signature covers the purpose, which includes the version of the content's format. */
   public enum Purpose {
     CURSOR("cursor/1", /* isEncrypted= */ false),
+    PIN_PROOF("pin proof/1", /* isEncrypted= */ false),
     RESUME_TOKEN("resume token/2", /* isEncrypted= */ true),
     PAGE_TOKEN("page token/2", /* isEncrypted= */ true),
     QUERY_TOKEN("page token of a query/1", /* isEncrypted= */ true);

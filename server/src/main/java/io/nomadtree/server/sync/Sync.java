@@ -72,6 +72,7 @@ final class Sync {
   private Download.Start start = new Download.Start(Epochs.INITIAL, 0, Set.of());
 
   private long knownPast;
+  /** The request's cursor, or else its pin proof. */
   private CursorState cursor = CursorState.getDefaultInstance();
   private @Nullable Download download;
 
@@ -184,7 +185,8 @@ final class Sync {
 
   private CompletableFuture<Void> createDownload(NamedValues values, ByteString signedCursor) {
     CursorState verified = Download.verifyCursor(services, request, signedCursor);
-    cursor = Objects.requireNonNullElse(verified, cursor);
+    CursorState proof = verified != null ? verified : Download.verifyPinProof(services, request);
+    cursor = Objects.requireNonNullElse(proof, cursor);
     if (request.getSkipDownload()) {
       return CompletableFuture.completedFuture(null);
     }

@@ -8,7 +8,6 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A clone of a store records other grants. With the default retention, a watermark advances only
@@ -51,7 +50,6 @@ class CloneGrantScriptTest extends ScriptedTestBase {
   }
 
   @Test
-  @ExpectedToFail("Only a cursor restores the pin, and resetCache erases the cursor")
   void commitsOrderAfterResetCacheAlthoughCloneAdvancedThePin() {
     restrictRepToWest();
     SimulatedDevice clone = fleet.addClone(rep);
