@@ -5,4 +5,13 @@
 - **Cause:** the rewritten history shows no change by another chain, so the search went on to the author's own operations.
 - **Fix:** for an erased guard it ends after the other chains. The verdict is then `GUARD_FALSE_AT_BASE`, as the manual says, and its message names the erasure.
 - **Cost:** none.
-- **Test:** `ErasureRetryScriptTest.blamesNoOwnOperationForAnErasedGuard`.
+- **Test:** `ErasureRetryScriptTest.namesTheErasureAndNoOwnOperationForAnErasedGuard`.
+
+## The verdict named nothing (N22)
+
+- **Found by:** the checker, in 12 of 200 seeds of erasures.
+- **Cause:** the search takes only writes that changed the field. After the rewrite, the erasure's removal replaces an absent value.
+- **Fix:** for an erased guard, each write of its field counts. The verdict is now the same before and after the rewrite: `refused`, naming the removal or a later write.
+- **What remains:** a field that had no value has no removal, so there is no commit to name. That verdict stays `GUARD_FALSE_AT_BASE`, and its message names the erasure.
+- **Cost:** none.
+- **Test:** the one above, which expected `GUARD_FALSE_AT_BASE` before.

@@ -33,7 +33,7 @@ Speed was not measured.
 
 ## Test
 
-`NeedlessRefusalScriptTest.deleteCommitsIfItDiscardsOnlyDisplayedData`. Its `deleteCommitsIfAnotherWriteEqualsAnOwnMaximum` is expected to fail.
+`NeedlessRefusalScriptTest.deleteCommitsIfItDiscardsOnlyDisplayedData`. Its `deleteCommitsIfAnotherWriteEqualsAnOwnMaximum` was expected to fail.
 
 ## The limit on observed nodes in `/v1/transact`
 
@@ -52,8 +52,31 @@ of an ensured ancestor hides a node from the view. If others move the node's par
 are as at the base, and a second delete would end what the view did not show.
 
 `LargeNodeTest.deleteOfLargeSubtreeCommitsAfterARevertedRename` fails without the change. `deleteOfPartlyObservedSubtreeCommitsAfterARevertedRename`,
-with 111,000 nodes, is expected to fail.
+with 111,000 nodes, was expected to fail.
 
 A second model's testing deleted four subtrees of 30,000 to 80,000 nodes on real processes. Each was refused after a change, and committed once that was undone.
 It also measured the cost, once, on a busy machine with a heap of 768 MB. One delete of 99,900 nodes took 1 to 2 s. 32 concurrent requests for eight such deletes took 44 s and got `OVERLOADED` 425 times;
 0.2.0 took 2.2 s and rejected none. With 256 MB, 26 of them still got `OVERLOADED` after 60 s. No node exited.
+
+## Displayed values (N17, N18, N20)
+
+Clause (a) now accepts each fact that has the value which the server can derive for the view.
+
+- **A name or a parent that others have changed back.** The counterexample above needs an own delete in the view, so only that excludes a parent.
+  `deleteIsRefusedIfARevertedMoveHasKeptANodeFromAnOwnDelete` is that history. The history decides at every size, so the delete of 111,000 nodes commits.
+- **A field that own work wrote too.** The server applies the chain's writes to the value at the base. That is far less than [rebuilding the view](../validation.md), because it gives up
+  at a failed or unpredicted write. Such a field no longer counts as changed, so [no refusal names it](k20-displayed-cause.md) either.
+
+SEEDS
+
+**What remains.**
+
+| Case | Why it stays |
+|---|---|
+| An own `max` or `min` of a text | The facts can hold a digest in place of the text at the base, and a digest has no order. `deleteCommitsIfAnotherWriteEqualsAnOwnMaximumOfTexts` is expected to fail |
+| A node that own work placed, behind a failed or unpredicted operation | Clauses (b) and (c). The two attempts above apply: one loses data, and the other sends every fact |
+| A field with over 200 versions above the base | Without a limit, the refusal of a delete would read the whole history of a busy counter |
+
+**Cost.** A delete that finds a changed field which own work wrote reads up to 200 of its versions. Not measured.
+
+**Test.** The two expected failures of `NeedlessRefusalScriptTest` and that of `LargeNodeTest` pass, and `deleteCommitsAfterARevertedRenameAndMove` is new.

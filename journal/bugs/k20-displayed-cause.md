@@ -42,4 +42,4 @@ own work on every differing fact. With the fixes for K19, K22 and K53, `conflict
 ## Test
 
 `OrderCauseScriptTest.changedChildrenNameNoWriteThatTheAuthorMadeToo` and `NeedlessRefusalScriptTest.refusalNamesTheWriteThatTheViewLacked`.
-`refusalNamesTheUndisplayedWriteAmongFieldsThatOwnWorkWrote` is expected to fail.
+`refusalNamesTheUndisplayedWriteAmongFieldsThatOwnWorkWrote` passes since the server [derives displayed values](k19-needless-refusals.md#displayed-values-n17-n18-n20).

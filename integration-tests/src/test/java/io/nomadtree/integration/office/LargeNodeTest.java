@@ -20,7 +20,6 @@ import java.util.TreeMap;
 import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Nodes whose fields exceed a page, and subtrees of thousands of levels. */
 class LargeNodeTest extends LargeDataTestBase {
@@ -216,7 +215,6 @@ class LargeNodeTest extends LargeDataTestBase {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void deleteOfPartlyObservedSubtreeCommitsAfterARevertedRename() {
     assertThat(deleteAfterRenames(111_000, "memo", "note")).isEqualTo("committed");
   }

@@ -1,11 +1,15 @@
 package io.nomadtree.server.validation;
 
+import io.nomadtree.core.FieldRules;
 import io.nomadtree.core.Values;
+import io.nomadtree.core.codec.DecodedOperation;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.GuardFailure;
 import io.nomadtree.protocol.OperationKind;
 import io.nomadtree.protocol.Value;
+import io.nomadtree.server.shard.TextDigests;
 import io.nomadtree.server.tree.Writer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -14,6 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Decides from its versions whether a fact can hold anything that the author has not seen. */
 record AuthorHistory(TreeFacts tree, FactHistory history, Chain chain) {
+  /** It bounds the work of a refusal, which need not read a busy counter's history otherwise. */
+  private static final int MAX_COMPARED_VERSION_COUNT = 200;
 
   /** Returns whether every write that makes up {@code fact} is at or below a base, or seen. */
   boolean isUnchanged(Fact fact, long base) {
@@ -38,17 +44,61 @@ record AuthorHistory(TreeFacts tree, FactHistory history, Chain chain) {
     return decisive == null || isSeen(decisive) || isEnsuredAfter(fact, decisive.writer());
   }
 
+  /** Returns whether {@code fact} has the value that the view gave it, whoever has written it. */
+  boolean hasDisplayedValue(Fact fact) {
+    long base = chain.getEffectiveBase();
+    if (chain.isReplayed() || tree.getHeader(fact.node()).creator().timestamp() > base) {
+      return false;
+    }
+    List<OwnOperation> operations = chain.getView().listOperationsInView(fact);
+    if (operations.isEmpty()) {
+      // A node that was elsewhere during an own delete or merge can have ended in the view alone.
+      return !history.differsFrom(fact, base)
+          && !history.differsFrom(fact, chain.getBase())
+          && !(fact.kind() == Fact.Kind.PARENT && chain.getView().hasEnding());
+    }
+    if (fact.kind() != Fact.Kind.FIELD
+        || base != chain.getBase()
+        || operations.stream().anyMatch(OwnOperation::hasFailed)
+        || isMispredicted(fact, base)) {
+      return false;
+    }
+    Value displayed = applyOwnWrites(fact);
+    return displayed != null
+        && TextDigests.areEqual(displayed, tree.getValueOrDigest(fact.toCell()));
+  }
+
   /**
-   * Returns whether {@code fact} is a field that has its value at the base and the effective base,
-   * and that no own operation can have changed in the view.
+   * Returns the value of {@code field} at the base, with the chain's later writes applied. It is
+   * null if there are too many versions, or a relative write is not one of numbers within bounds.
    */
-  boolean isReverted(Fact fact) {
-    return fact.kind() == Fact.Kind.FIELD
-        && !chain.isReplayed()
-        && tree.getHeader(fact.node()).creator().timestamp() <= chain.getEffectiveBase()
-        && chain.getView().listOperationsInView(fact).isEmpty()
-        && !history.differsFrom(fact, chain.getEffectiveBase())
-        && !history.differsFrom(fact, chain.getBase());
+  private @Nullable Value applyOwnWrites(Fact field) {
+    List<FactHistory.Version> versions = new ArrayList<>();
+    if (history.findVersion(
+            field,
+            chain.getBase(),
+            version -> versions.add(version) && versions.size() > MAX_COMPARED_VERSION_COUNT)
+        != null) {
+      return null;
+    }
+    Value value = history.getFieldAt(field.toCell(), chain.getBase());
+    for (FactHistory.Version version : versions.reversed()) {
+      OwnOperation own = chain.findOperation(version.writer());
+      if (own == null) {
+        continue;
+      }
+      if (!version.isRelative()) {
+        value = version.after();
+      } else if (own.getOperation() instanceof DecodedOperation.FieldAccess access
+          && access.operand().hasDecimal()
+          && !TextDigests.isDigest(value)
+          && access.checkGuard(value) == null) {
+        value = FieldRules.apply(access.kind(), value, access.operand());
+      } else {
+        return null;
+      }
+    }
+    return value;
   }
 
   /**
@@ -64,7 +114,7 @@ record AuthorHistory(TreeFacts tree, FactHistory history, Chain chain) {
     }
     List<OwnOperation> operations = chain.getView().listOperationsInView(field);
     return (!operations.isEmpty() && operations.getLast().hasFailed())
-        || !(isUnchanged(field, chain.getEffectiveBase()) || isReverted(field));
+        || !(isUnchanged(field, chain.getEffectiveBase()) || hasDisplayedValue(field));
   }
 
   private boolean isSeen(FactHistory.Version version) {

@@ -143,6 +143,19 @@ final class AuthorView {
     return true;
   }
 
+  /** Returns whether the view had a delete or merge. */
+  boolean hasEnding() {
+    chain.requireOperationsAfter(chain.getEffectiveBase());
+    ChainLink current = chain.getCurrent();
+    for (ChainLink link : chain.listLinksNewestFirst()) {
+      if (link.position < current.position && isInView(link) && link.hasEnding()) {
+        return true;
+      }
+    }
+    return current.operations.subList(0, chain.getOperationIndex()).stream()
+        .anyMatch(DecodedOperation::isEnding);
+  }
+
   /** Returns whether the view had an operation that failed or is mispredicted. */
   boolean hasMisleadingOperation() {
     chain.requireOperationsAfter(chain.getEffectiveBase());

@@ -145,17 +145,28 @@ record CauseFinder(TreeFacts tree, FactHistory history, Chain chain) {
           });
     }
 
+    boolean isErasedGuard =
+        failed.guard == GuardFailure.PREDICATE_FALSE
+            && chain.getCurrentOperation() instanceof DecodedOperation.FieldAccess access
+            && access.isErased();
     Map<Fact, List<Writer>> ownWriters = new HashMap<>();
     Failure cause =
         searchOtherChains(
             failed.guard,
             facts,
-            (fact, version) ->
-                changedFacts.contains(fact)
-                    ? !expectedFacts.contains(fact)
-                        && (failed.isAdverse.test(version.before().get(), version.after())
-                            || hasOwnExtremum(fact))
-                    : Values.isAbsent(version.after()) && !history.isLive(fact.node()),
+            (fact, version) -> {
+              if (!changedFacts.contains(fact)) {
+                return version.isChange()
+                    && Values.isAbsent(version.after())
+                    && !history.isLive(fact.node());
+              }
+              // In the rewritten history, the erasure's removal of the value is no change.
+              return isErasedGuard
+                  || (version.isChange()
+                      && !expectedFacts.contains(fact)
+                      && (failed.isAdverse.test(version.before().get(), version.after())
+                          || hasOwnExtremum(fact)));
+            },
             (fact, writer) -> ownWriters.computeIfAbsent(fact, _ -> new ArrayList<>()).add(writer),
             facts.stream()
                 .flatMap(fact -> chain.getView().listOperationsInView(fact).stream())
@@ -166,10 +177,7 @@ record CauseFinder(TreeFacts tree, FactHistory history, Chain chain) {
                 failed.guard == GuardFailure.CHILDREN_CHANGED
                     && isChildAsRequested(failed.facts.getFirst().node(), fact));
     // An erased guard is false whatever the author's own operations have done.
-    if (cause != null
-        || (failed.guard == GuardFailure.PREDICATE_FALSE
-            && chain.getCurrentOperation() instanceof DecodedOperation.FieldAccess access
-            && access.isErased())) {
+    if (cause != null || isErasedGuard) {
       return cause;
     }
     Set<OwnOperation> ownOperations = new TreeSet<>(Comparator.reverseOrder());
@@ -321,7 +329,7 @@ record CauseFinder(TreeFacts tree, FactHistory history, Chain chain) {
 
   /** Step 1, with every change of {@code facts} counted as adverse. */
   private @Nullable Failure searchAnyWrite(GuardFailure guard, Collection<Fact> facts) {
-    return searchOtherChains(guard, facts, (_, _) -> true, (_, _) -> {}, null, _ -> false);
+    return searchOtherChains(guard, facts, (_, version) -> version.isChange(), (_, _) -> {}, null, _ -> false);
   }
 
   /**
@@ -351,7 +359,7 @@ record CauseFinder(TreeFacts tree, FactHistory history, Chain chain) {
                       ownWriters.accept(fact, version.writer());
                       return false;
                     }
-                    return version.isChange() && isAdverse.test(fact, version);
+                    return isAdverse.test(fact, version);
                   });
           if (adverse != null) {
             writes.add(new Write(fact, adverse));

@@ -197,7 +197,7 @@ record DiscardGuard(
     MissingFact.forEach(
         facts,
         fact -> {
-          if (!author.isUnchanged(fact, chain.getEffectiveBase()) && !author.isReverted(fact)) {
+          if (!author.isUnchanged(fact, chain.getEffectiveBase()) && !author.hasDisplayedValue(fact)) {
             changed.add(fact);
           }
         });

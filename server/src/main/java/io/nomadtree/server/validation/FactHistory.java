@@ -298,7 +298,7 @@ final class FactHistory {
     return null;
   }
 
-  private Value getFieldAt(Cell cell, long timestamp) {
+  Value getFieldAt(Cell cell, long timestamp) {
     Header header = tree.getLiveHeader(cell.node(), timestamp);
     if (header == null) {
       return Values.ABSENT;

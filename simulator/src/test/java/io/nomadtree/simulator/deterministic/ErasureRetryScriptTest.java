@@ -169,15 +169,18 @@ class ErasureRetryScriptTest extends ErasureTestBase {
   }
 
   @Test
-  void blamesNoOwnOperationForAnErasedGuard() {
+  void namesTheErasureAndNoOwnOperationForAnErasedGuard() {
+    cluster.getCoverage().getDecisions().enable();
     queue(tx -> tx.add(customer, "balance", 1));
     TransactionId order = queue(tx -> tx.add(customer, "balance", -1, Bounds.atLeast(0)));
     operator.awaitRewrite(operator.erase(customer, "balance"));
 
     Verdict verdict = getVerdict(rep, order);
 
-    assertThat(verdict.getError().getCode()).isEqualTo(ErrorCode.GUARD_FALSE_AT_BASE);
-    assertThat(verdict.hasConflict()).isFalse();
+    assertThat(verdict.getStatus()).isEqualTo(VerdictStatus.REFUSED);
+    assertThat(verdict.getConflict().getTransaction())
+        .isEqualTo(
+            cluster.getCoverage().getDecisions().listRemovals().getLast().getTransaction().getId());
   }
 
   @ParameterizedTest

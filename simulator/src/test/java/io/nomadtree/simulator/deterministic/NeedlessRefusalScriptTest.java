@@ -1,5 +1,6 @@
 package io.nomadtree.simulator.deterministic;
 
+import io.nomadtree.core.NodeId;
 import io.nomadtree.protocol.GuardFailure;
 import io.nomadtree.protocol.TransactionId;
 import org.junit.jupiter.api.Test;
@@ -35,7 +36,6 @@ class NeedlessRefusalScriptTest extends ScriptedTestBase {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void deleteCommitsIfAnotherWriteEqualsAnOwnMaximum() {
     commit(office, tx -> tx.delete(contact));
     commit(office, tx -> tx.set(acme, "stock", 20));
@@ -45,7 +45,6 @@ class NeedlessRefusalScriptTest extends ScriptedTestBase {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void refusalNamesTheUndisplayedWriteAmongFieldsThatOwnWorkWrote() {
     TransactionId addition = commit(office, tx -> tx.add(acme, "visits", 1));
     commit(office, tx -> tx.set(acme, "stock", 20));
@@ -53,5 +52,39 @@ class NeedlessRefusalScriptTest extends ScriptedTestBase {
     queue(tx -> tx.max(acme, "stock", 20));
 
     assertRefused(queue(tx -> tx.delete(acme)), GuardFailure.UNSEEN_CHANGE, addition);
+  }
+
+  @Test
+  void deleteCommitsAfterARevertedRenameAndMove() {
+    commit(office, tx -> tx.set(acme, "phone", null));
+    commit(office, tx -> tx.rename(contact, "former"));
+    commit(office, tx -> tx.move(contact, bolt));
+    commit(office, tx -> tx.move(contact, acme));
+    commit(office, tx -> tx.rename(contact, "contact"));
+
+    assertCommitted(queue(tx -> tx.delete(acme)));
+  }
+
+  @Test
+  void deleteIsRefusedIfARevertedMoveHasKeptANodeFromAnOwnDelete() {
+    NodeId visits = shareEnsured(acme, "visits");
+    share(tx -> tx.move(contact, visits));
+    queue(tx -> tx.delete(visits));
+    commit(office, tx -> tx.move(contact, bolt));
+    upload(rep);
+    TransactionId move = commit(office, tx -> tx.move(contact, tx.ensure(acme, "visits")));
+    queue(tx -> tx.ensure(acme, "visits"));
+
+    assertRefused(queue(tx -> tx.delete(acme)), GuardFailure.UNSEEN_CHANGE, move);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void deleteCommitsIfAnotherWriteEqualsAnOwnMaximumOfTexts() {
+    commit(office, tx -> tx.delete(contact));
+    commit(office, tx -> tx.set(acme, "phone", "2"));
+    queue(tx -> tx.max(acme, "phone", "2"));
+
+    assertCommitted(queue(tx -> tx.delete(acme)));
   }
 }

@@ -71,9 +71,9 @@ class PinnedReferenceScriptTest extends ScriptedTestBase {
   @Test
   void deleteWithoutTimestampsNeedsConsentOnceItsSubtreeWasWritten() {
     TransactionId delete = queueDeleteWithoutTimestamps();
-    commit(office, tx -> tx.rename(contact, "other"));
-    TransactionId rename = commit(office, tx -> tx.rename(contact, "contact"));
+    TransactionId rename = commit(office, tx -> tx.rename(contact, "other"));
     assertRefused(delete, GuardFailure.UNSEEN_CHANGE, rename);
+    share(tx -> tx.rename(contact, "contact"));
     Retry retry = createRetry(delete);
 
     retry.consent(rep.getDevice().previewRetry(retry).getFirst());
