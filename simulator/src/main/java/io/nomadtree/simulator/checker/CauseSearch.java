@@ -181,7 +181,7 @@ final class CauseSearch {
             !requestedChildren.contains(entry.getKey())
                 && !ModelValues.areEqual(history.getValueAt(base), history.getValue());
         for (Version version : history.getVersionsAbove(base).reversed()) {
-          if (isOtherChange(version) && isAdverse.test(fact, version)) {
+          if (isOtherChange(fact, version) && isAdverse.test(fact, version)) {
             candidates.add(
                 new Candidate(version.write(), differs, differs && !canOwnWorkDisplay(fact)));
             break;
@@ -211,8 +211,13 @@ final class CauseSearch {
         && chain.listOwnOperations().stream().anyMatch(own -> own.namesAny(Set.of(fact)));
   }
 
-  private boolean isOtherChange(Version version) {
-    return !chain.isOwn(version.write()) && version.isChange();
+  /** Each write of the field of an erased guard counts as a change. */
+  private boolean isOtherChange(Fact fact, Version version) {
+    boolean isErased =
+        failure.kind() == GuardFailure.PREDICATE_FALSE
+            && chain.getOperation().getIsErased()
+            && failedFacts.contains(fact);
+    return !chain.isOwn(version.write()) && (isErased || version.isChange());
   }
 
   /** Returns whether a change moved {@code fact} toward the failure. */

@@ -5,6 +5,7 @@ import io.nomadtree.protocol.Operation;
 import io.nomadtree.protocol.OperationKind;
 import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.TransactionId;
+import io.nomadtree.protocol.Value;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -276,15 +277,45 @@ final class Chain {
     return creation.kind() == OperationKind.INSERT && creation.transaction().equals(entry);
   }
 
-  /** Returns whether {@code fact} is a field that others have only changed back. */
-  boolean isReverted(Fact fact) {
+  /** Returns whether {@code fact} has its displayed value, as the contract derives it. */
+  boolean hasDisplayedValue(Fact fact) {
+    if (isReplayed() || tree.getNode(fact.nodeId()).getCreation().getTimestamp() > effectiveBase) {
+      return false;
+    }
     FactHistory history = tree.getHistory(fact);
-    return fact.aspect() == Fact.Aspect.FIELD
-        && !isReplayed()
-        && ModelValues.areEqual(history.getValue(), history.getValueAt(getBase()))
-        && ModelValues.areEqual(history.getValue(), history.getValueAt(effectiveBase))
-        && tree.getNode(fact.nodeId()).getCreation().getTimestamp() <= effectiveBase
-        && listOwnOperations().stream().noneMatch(own -> own.namesAny(Set.of(fact)));
+    Value value = history.getValueAt(getBase());
+    List<OwnOperation> inView = listOwnOperations();
+    List<OwnOperation> writers = inView.stream().filter(own -> own.namesAny(Set.of(fact))).toList();
+    if (writers.isEmpty()) {
+      return ModelValues.areEqual(history.getValue(), value)
+          && ModelValues.areEqual(history.getValue(), history.getValueAt(effectiveBase))
+          && (fact.aspect() != Fact.Aspect.PARENT
+              || inView.stream().noneMatch(own -> ModelOperations.isEnding(own.getOperation())));
+    }
+    List<Version> versions = history.getVersionsAbove(getBase());
+    if (fact.aspect() != Fact.Aspect.FIELD
+        || writers.stream().anyMatch(OwnOperation::hasFailed)
+        || isMispredicted(fact, effectiveBase)
+        || effectiveBase != getBase()
+        || versions.size() > 200) {
+      return false;
+    }
+    for (Version version : versions) {
+      if (!isOwn(version.write())) {
+        continue;
+      }
+      Operation operation = getOwnOperation(version.write()).getOperation();
+      FieldOperation field = FieldOperation.of(operation);
+      boolean ranFallback = getOwnOperation(version.write()).getOutcome().runsFallback();
+      if (ranFallback || field.isOverwrite()) {
+        value = version.after();
+      } else if (field.operand().hasDecimal() && field.checkValue(value) == null) {
+        value = field.applyTo(value);
+      } else {
+        return false;
+      }
+    }
+    return ModelValues.areEqual(history.getValue(), value);
   }
 
   /**
@@ -296,7 +327,7 @@ final class Chain {
       return tree.getHistory(fact).getVersionsAbove(recordedBase).stream()
           .anyMatch(version -> !version.write().transaction().equals(entry));
     }
-    return (!isUnchanged(fact, effectiveBase) && !isReverted(fact))
+    return (!isUnchanged(fact, effectiveBase) && !hasDisplayedValue(fact))
         || listOwnOperations().stream()
             .filter(own -> own.namesAny(Set.of(fact)))
             .limit(1)

@@ -77,7 +77,7 @@ final class DiscardGuard {
       facts =
           discardedFacts.stream()
               .filter(fact -> !chain.isUnchanged(fact, chain.getEffectiveBase()))
-              .filter(fact -> !chain.isReverted(fact))
+              .filter(fact -> !chain.hasDisplayedValue(fact))
               .toList();
     }
     if (!facts.isEmpty()) {
