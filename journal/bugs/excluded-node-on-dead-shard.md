@@ -12,8 +12,17 @@ Script: `core/excluded_node_on_dead_shard_blocks_download`. Found by a model's t
 
 **Test.** `DeadShardScriptTest.downloadsWithoutShardOfExcludedNode`.
 
-**Open.** If the node took its excluded path after the device's last download, the download still waits. A new stub has `validFrom`, which
-only the child's shard stores. A fix needs that timestamp in the stored link, also for existing links; there was no time to attempt it.
-`downloadsWithoutShardOfExcludedNodeThatIsNewToTheDevice` is expected to fail.
-
 A second model's testing reran the script. With random exclusions, depths and 724 edits, and no outage, 300 incremental downloads equalled fresh ones.
+
+## A stub that is new to the device (N56)
+
+**Cause.** A stub has `validFrom`, which only the child's shard stored.
+
+**Fix.** `LinkedStubs` reads it from the record that wrote the edge. If the child's ID has that record's nonce, the record is its insert. Any other edge across partitions now has the timestamp.
+A node of 0.4.0 skips that field. Putting it into the stored links was rejected: replicas derive those, so both releases would have to agree.
+
+**What remains.** The download still asks the child's shard if 0.4.0 moved the node there, if the edge is not in the first parts of a very large commit, or if the device had the node under another name.
+
+**Cost.** 10 bytes in the record of a move or rename across partitions. A new stub takes a read of one record in place of a scan on another shard. Not measured.
+
+**Test.** `downloadsWithoutShardOfExcludedNodeThatIsNewToTheDevice`, whose first case was expected to fail.

@@ -1,6 +1,7 @@
 package io.nomadtree.server.commit;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedOutputStream;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.codec.Chunks;
 import io.nomadtree.core.codec.EncodedValues;
@@ -43,6 +44,8 @@ final class EffectWriter {
 
   private static final int INITIAL_PART_BYTES = 256;
   private static final int NODE_FIELD_BYTES = WireWriter.computeSize(NodeId.BYTE_COUNT);
+  private static final int VALID_FROM_BYTES =
+      CodedOutputStream.computeFixed64Size(EdgeWrite.VALID_FROM_FIELD_NUMBER, 0);
 
   private final class Partition {
     final WireWriter part = new WireWriter(INITIAL_PART_BYTES);
@@ -258,19 +261,26 @@ final class EffectWriter {
 
   private void addEdge(NodeId child, Header position, Writer writer, boolean isPresent) {
     byte[] name = position.name().getBytes(StandardCharsets.UTF_8);
+    boolean hasValidFrom =
+        isPresent
+            && child.placementKey() != position.parent().placementKey()
+            && child.group() != writer.nonce();
     int size =
         2 * NODE_FIELD_BYTES
+            + (hasValidFrom ? VALID_FROM_BYTES : 0)
             + WireWriter.computeSize(name.length)
             + WireWriter.computeVarintSize(writer.operationIndex())
             + WireWriter.computeVarintSize(1);
-    getPartition(position.parent(), writer)
-        .part
-        .beginField(PartitionWrite.EDGES_FIELD_NUMBER, size)
+    WireWriter part = getPartition(position.parent(), writer).part;
+    part.beginField(PartitionWrite.EDGES_FIELD_NUMBER, size)
         .addField(EdgeWrite.PARENT_FIELD_NUMBER, position.parent())
         .addField(EdgeWrite.NAME_FIELD_NUMBER, name)
         .addField(EdgeWrite.CHILD_FIELD_NUMBER, child)
         .addVarint(EdgeWrite.OPERATION_INDEX_FIELD_NUMBER, writer.operationIndex())
         .addVarint(EdgeWrite.PRESENT_FIELD_NUMBER, isPresent ? 1 : 0);
+    if (hasValidFrom) {
+      part.addFixed64(EdgeWrite.VALID_FROM_FIELD_NUMBER, position.creator().timestamp());
+    }
   }
 
   /** Returns the partition of {@code node}. A part does not end within a block. */

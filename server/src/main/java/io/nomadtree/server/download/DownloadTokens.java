@@ -70,7 +70,10 @@ final class DownloadTokens {
     return scopes;
   }
 
-  /** Sets the scope, the cursor and the pin proof of {@code end}. {@code anchors} is empty if they are unknown. */
+  /**
+   * Sets the scope, the cursor and the pin proof of {@code end}. {@code anchors} is empty if they
+   * are unknown.
+   */
   void completeEnd(SyncEnd.Builder end, CursorState.Builder cursor, ByteString anchors) {
     if (!request.hasNamedSubscriptions) {
       end.addAllScope(request.subscriptions);

@@ -109,7 +109,9 @@ final class LinkScanner {
         output.addRemoval(link.child());
       }
       if (scope != null) {
-        output.addTask(ScanTask.createFullWalk(link.child(), scope));
+        LinkTable.Position position = Objects.requireNonNull(link.after());
+        new LinkedStubs(reader, to, output)
+            .addChild(position.parent(), position.name(), link.child(), scope);
       }
     }
   }

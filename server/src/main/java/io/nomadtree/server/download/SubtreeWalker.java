@@ -265,8 +265,10 @@ final class SubtreeWalker {
       output.addTask(ScanTask.createDelta(child, previous, scope));
     } else if (isLocal && !hasOnlyNamedChildren(parent) && !mustFollowTasks()) {
       visit(new ScanTask(ScanTask.Kind.WALK, child, previous, scope, null));
-    } else {
+    } else if (isLocal || isSnapshotRead) {
       output.addTask(ScanTask.createFullWalk(child, scope));
+    } else {
+      new LinkedStubs(reader, to, output).addChild(parent.node(), edge.name(), child, scope);
     }
   }
 }

@@ -125,6 +125,19 @@ public final class EncodedWrite {
     return null;
   }
 
+  /** Returns the creation of a linked {@code child} by an edge of this record, or else 0. */
+  public long findValidFrom(NodeId child) {
+    for (WireReader item = openItems(); item.findField(PartitionWrite.EDGES_FIELD_NUMBER); ) {
+      EdgeWrite edge = Messages.parse(EdgeWrite.parser(), item.getBytes());
+      if (edge.getPresent() && NodeId.of(edge.getChild()).equals(child)) {
+        return child.group() == nonce && !has(PartitionWrite.IS_MIGRATED_FIELD_NUMBER)
+            ? timestamp
+            : edge.getValidFrom();
+      }
+    }
+    return 0;
+  }
+
   void forEachEdge(Consumer<EncodedEdgeWrite> action) {
     if (has(PartitionWrite.EDGES_FIELD_NUMBER)) {
       for (WireReader item = openItems(); item.findField(PartitionWrite.EDGES_FIELD_NUMBER); ) {

@@ -31,7 +31,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * One shard of five has no majority. The root is on shard 1, and the nodes of {@link #ACCOUNT_PATH}
@@ -201,12 +200,17 @@ class DeadShardScriptTest {
     assertDownloadsWithoutShard(5);
   }
 
-  @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void downloadsWithoutShardOfExcludedNodeThatIsNewToTheDevice() {
+  @ParameterizedTest
+  @ValueSource(strings = {"insert", "move", "resetCache"})
+  void downloadsWithoutShardOfExcludedNodeThatIsNewToTheDevice(String cause) {
     excludeChildren("archive");
     fleet.drain(List.of(writer));
-    commit(office, tx -> insert(tx, account, "archive", 5));
+    commit(office, tx -> insert(tx, cause.equals("move") ? NodeId.ROOT : account, "archive", 5));
+    if (cause.equals("move")) {
+      commit(office, tx -> tx.move(tx.resolve("/archive"), account));
+    } else if (cause.equals("resetCache")) {
+      writer.getDevice().resetCache();
+    }
 
     assertDownloadsWithoutShard(5);
   }
