@@ -32,4 +32,15 @@ binding to the home key, and what makes IDs unique. With a marker of 24 bits, wh
 **Fix.** The server treats the node as missing if this store has a failed transaction with its nonce, and the node's creator is no attempt of that work. The line then depends on the refused order, and its own retry
 fails too. The check needs one lookup, and only for a node that was created above the base, or in a retry. The creator's nonce alone does not decide: an intruder can insert through a retry of its own.
 
-The order itself still cannot be retried, and stays in the inbox until it is entered again.
+The order itself still could not be retried.
+
+## The second retry commits (N30)
+
+The second attempt above was dropped only for that wrong answer, so it is now built. The server marks the verdict with `NAME_TAKEN` if no attempt of the retried work holds the ID.
+Both SDKs and the inbox then give all inserts of the next retry new random IDs, and its dependents follow the redirects.
+
+The mark is needed: if a forced rejoin has kept the order's node and lost its verdict, the ID is in use too, and new IDs would book the order twice.
+
+**What remains.** The first retry still fails. Choosing new IDs whenever the view has a node with the old one would spare that, but a view cannot tell the two cases apart.
+
+**Cost.** One lookup of a transaction, in a retry that fails. **Test.** `secondRetryCommitsAfterInsertWithTheNonceOfTheRefusedOrder`, which failed before.

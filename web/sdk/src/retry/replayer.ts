@@ -341,14 +341,15 @@ class Attempt {
   }
 
   /**
-   * The first insert that replaces an insert takes its ID. Otherwise the last ensured node, or else
-   * the first inserted one, stands for the operation's node.
+   * The first insert that replaces an insert takes its ID, unless other work has taken one of the
+   * IDs. Otherwise the last ensured node, or else the first inserted one, stands for the operation's
+   * node.
    */
   #appendOperation(requested: Operation): NodeId | undefined {
     const formerId = this.#formerId;
     let operation = requested;
     if (requested.op === "insert") {
-      const keepsId = formerId && !isEnsured(formerId);
+      const keepsId = formerId && !isEnsured(formerId) && !this.#hasTakenId();
       const id = keepsId
         ? formerId
         : drawAddedId(getFirstAttempt(this.plan.transaction), requested);
@@ -365,6 +366,18 @@ class Attempt {
       this.#substitute = createdNode;
     }
     return createdNode;
+  }
+
+  /** Returns whether the verdict says that other work has a node ID of the original. */
+  #hasTakenId(): boolean {
+    const { verdict } = this.plan;
+    return (
+      verdict?.status === "invalid" &&
+      verdict.error.code === "MALFORMED" &&
+      verdict.guardFailure === "NAME_TAKEN" &&
+      !verdict.dependsOn &&
+      !this.isWaitingWork
+    );
   }
 
   #mapNodes(operation: Operation): Operation {

@@ -387,14 +387,18 @@ public final class Replayer {
     }
 
     /**
-     * The first insert that replaces an insert takes its ID. Otherwise the last ensured node, or
-     * else the first inserted one, stands for the operation's node.
+     * The first insert that replaces an insert takes its ID, unless other work has taken one of the
+     * IDs. Otherwise the last ensured node, or else the first inserted one, stands for the
+     * operation's node.
      */
     private @Nullable NodeId appendOperation(Operation requested) {
       Operation operation = requested;
       if (requested.hasInsert()) {
         Insert insert = requested.getInsert();
-        NodeId id = formerId != null && !formerId.isEnsured() ? formerId : createAddedId(insert);
+        NodeId id =
+            formerId != null && !formerId.isEnsured() && !hasTakenId()
+                ? formerId
+                : createAddedId(insert);
         operation = requested.toBuilder().setInsert(insert.toBuilder().setId(id.toBytes())).build();
       }
       boolean isForwarded = draft.isForwarded(operation);
@@ -409,6 +413,14 @@ public final class Replayer {
         }
       }
       return createdNode;
+    }
+
+    /** Returns whether the verdict says that other work has a node ID of the original. */
+    private boolean hasTakenId() {
+      return verdict.getError().getCode() == ErrorCode.MALFORMED
+          && verdict.getGuardFailure() == GuardFailure.NAME_TAKEN
+          && !verdict.hasDependsOn()
+          && !isWaiting;
     }
 
     private NodeId createAddedId(Insert insert) {

@@ -5,6 +5,8 @@ import io.nomadtree.core.Resolutions;
 import io.nomadtree.core.TransactionIds;
 import io.nomadtree.core.Values;
 import io.nomadtree.protocol.OperationKind;
+import io.nomadtree.protocol.Transaction;
+import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.protocol.Value;
 import io.nomadtree.server.auth.Grants;
 import io.nomadtree.server.tree.Cell;
@@ -133,10 +135,24 @@ final class NodeResolver {
     if (wasShown || creator.timestamp() == current.timestamp || !chain.hasFailedCreator(node)) {
       return false;
     }
-    Attempts.Attempt attempt = new Attempts(tree, chain).findAttempt(creator);
-    return attempt != null
-        && !Resolutions.getFirstAttempt(attempt.envelope())
-            .equals(TransactionIds.create(current.envelope.getId().getHomeKey(), node.group()));
+    return isOtherWork(
+        creator, TransactionIds.create(current.envelope.getId().getHomeKey(), node.group()));
+  }
+
+  /**
+   * Returns whether the current transaction is a retry, and no attempt of its work has inserted
+   * {@code node}, whose ID is in use. An ID without a node is in the block of another one.
+   */
+  boolean isTakenFromRetry(NodeId node) {
+    Transaction retry = chain.getCurrent().envelope;
+    return retry.hasFirstAttempt()
+        && (hasNeverExisted(node)
+            || isOtherWork(tree.getHeader(node).creator(), retry.getFirstAttempt()));
+  }
+
+  private boolean isOtherWork(Writer writer, TransactionId firstAttempt) {
+    Attempts.Attempt attempt = new Attempts(tree, chain).findAttempt(writer);
+    return attempt != null && !Resolutions.getFirstAttempt(attempt.envelope()).equals(firstAttempt);
   }
 
   private @Nullable Header findTombstone(NodeId node) {

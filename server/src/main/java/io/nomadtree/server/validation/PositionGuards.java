@@ -46,7 +46,12 @@ record PositionGuards(
     checkDepth(parent);
     requireFreeName(parent, insertion.name(), node);
     if (tree.isIdTaken(node)) {
-      throw Failure.createInvalid(ErrorCode.MALFORMED, "node ID " + node + " is already in use");
+      throw Failure.createInvalid(
+          resolver.isTakenFromRetry(node)
+              ? GuardFailure.NAME_TAKEN
+              : GuardFailure.GUARD_FAILURE_UNSPECIFIED,
+          ErrorCode.MALFORMED,
+          "node ID " + node + " is already in use");
     }
 
     effects.insert(node, Header.createLive(writer, parent, insertion.name()), fields);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.nomadtree.client.Retry;
 import io.nomadtree.client.store.MemoryStore;
 import io.nomadtree.client.sync.SyncSession;
+import io.nomadtree.client.view.TreeNode;
 import io.nomadtree.core.Limits;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.protocol.GuardFailure;
@@ -31,13 +32,18 @@ class TakenNodeIdScriptTest {
 
   @Test
   void retryCommitsAfterInsertWithAnotherNonce() {
-    assertRetryCommits(/* nonceOffset= */ 1);
+    assertRetryCommits(/* nonceOffset= */ 1, /* retryCount= */ 1);
+  }
+
+  @Test
+  void secondRetryCommitsAfterInsertWithTheNonceOfTheRefusedOrder() {
+    assertRetryCommits(/* nonceOffset= */ 0, /* retryCount= */ 2);
   }
 
   @Test
   @ExpectedToFail(withExceptions = AssertionError.class)
   void retryCommitsAfterInsertWithTheNonceOfTheRefusedOrder() {
-    assertRetryCommits(/* nonceOffset= */ 0);
+    assertRetryCommits(/* nonceOffset= */ 0, /* retryCount= */ 1);
   }
 
   @Test
@@ -66,11 +72,12 @@ class TakenNodeIdScriptTest {
         .isEqualTo(GuardFailure.NODE_MISSING);
   }
 
-  private void assertRetryCommits(long nonceOffset) {
+  private void assertRetryCommits(long nonceOffset, int retryCount) {
     SimulatedDevice office = addDevice("office");
     SimulatedDevice rep = addDevice("rep");
     Transaction order =
         rep.getDevice().transact(tx -> tx.insert(NodeId.ROOT, "order", Map.of())).transaction();
+    rep.getDevice().transact(tx -> tx.insert(tx.resolve("/order"), "line", Map.of()));
     office.getDevice().transact(tx -> tx.insert(NodeId.ROOT, "order", Map.of()));
     fleet.drain(List.of(office));
     fleet.drain(List.of(rep));
@@ -79,12 +86,17 @@ class TakenNodeIdScriptTest {
 
     insertAsOtherSubject(order, nonceOffset);
     fleet.drain(List.of(rep));
-    Retry retry = Retry.of(order.getId(), rep.getDevice().getRefusals());
-    TransactionId id = rep.getDevice().retry(retry).getFirst().id();
-    fleet.drain(List.of(rep));
+    TransactionId id = order.getId();
+    for (int i = 0; i < retryCount; i++) {
+      id = rep.getDevice().retry(Retry.of(id, rep.getDevice().getRefusals())).getFirst().id();
+      fleet.drain(List.of(rep));
+    }
 
     Verdict verdict = rep.getDevice().findVerdict(id);
     assertThat(verdict.getStatus()).as("%s", verdict).isEqualTo(VerdictStatus.COMMITTED);
+    assertThat(rep.getDevice().getRefusals()).isEmpty();
+    assertThat(rep.getDevice().<TreeNode>read(tree -> tree.findNode("/order/line"))).isNotNull();
+    assertThat(rep.getDevice().<TreeNode>read(tree -> tree.findNode("/note/line"))).isNull();
   }
 
   private void insertAsOtherSubject(Transaction order, long nonceOffset) {
