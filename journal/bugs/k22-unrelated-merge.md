@@ -41,6 +41,13 @@ view's ancestors behind a refused move (`merge_ancestry` in the model). The case
 A node that own work was not to place has only its parent at the base, because no view shows another chain's later move. The model has no violation in seeds 1 to 2,000. The case remains for a node
 that does lie below a merged node, or that own work can have put there.
 
+## Fourth fix (N19)
+
+The source of a copy directly below the target has a derived ID: the duplicate's ensured child of that name. If that has never existed, and no own work can have made it, the view had no copy.
+
+Deeper down, the source's parent can be any namesake in the view, which own and failed work can have renamed or moved. Finding it means rebuilding the view, which [has failed before](../validation.md).
+So that case remains. The order fails either way, and only its status and cause are wrong.
+
 ## Test
 
-`UnrelatedMergeScriptTest`. Its `brokenBoundOfANewEnsuredNodeBelowTheTargetIsInvalid` is expected to fail.
+`UnrelatedMergeScriptTest`. Its `brokenBoundOfANewEnsuredGrandchildOfTheTargetIsInvalid` is expected to fail.

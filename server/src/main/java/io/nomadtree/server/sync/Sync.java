@@ -72,8 +72,10 @@ final class Sync {
   private Download.Start start = new Download.Start(Epochs.INITIAL, 0, Set.of());
 
   private long knownPast;
+
   /** The request's cursor, or else its pin proof. */
   private CursorState cursor = CursorState.getDefaultInstance();
+
   private @Nullable Download download;
 
   /** An unusable cursor or subscription fails the download only, after the verdicts. */

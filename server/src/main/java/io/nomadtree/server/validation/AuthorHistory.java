@@ -1,6 +1,7 @@
 package io.nomadtree.server.validation;
 
 import io.nomadtree.core.FieldRules;
+import io.nomadtree.core.NodeId;
 import io.nomadtree.core.Values;
 import io.nomadtree.core.codec.DecodedOperation;
 import io.nomadtree.protocol.ErrorCode;
@@ -8,12 +9,14 @@ import io.nomadtree.protocol.GuardFailure;
 import io.nomadtree.protocol.OperationKind;
 import io.nomadtree.protocol.Value;
 import io.nomadtree.server.shard.TextDigests;
+import io.nomadtree.server.tree.NodeHistory;
 import io.nomadtree.server.tree.Writer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Decides from its versions whether a fact can hold anything that the author has not seen. */
@@ -114,7 +117,45 @@ record AuthorHistory(TreeFacts tree, FactHistory history, Chain chain) {
     }
     List<OwnOperation> operations = chain.getView().listOperationsInView(field);
     return (!operations.isEmpty() && operations.getLast().hasFailed())
-        || !(isUnchanged(field, chain.getEffectiveBase()) || hasDisplayedValue(field));
+        || !(isUnchanged(field, chain.getEffectiveBase())
+            || hasDisplayedValue(field)
+            || isDisplayedCopy(field));
+  }
+
+  /**
+   * Returns whether an own merge has copied {@code field} along a path of ensured nodes, and
+   * nothing else has written it or its source above the effective base.
+   */
+  private boolean isDisplayedCopy(Fact field) {
+    Writer merge = Objects.requireNonNull(tree.findVersion(field.toCell(), 0)).writer();
+    OwnOperation own = merge.kind() == OperationKind.MERGE ? chain.findOperation(merge) : null;
+    if (own == null) {
+      return false;
+    }
+    List<NodeId> mergedNodes = own.getOperation().listNamedNodes();
+    List<NodeId> path = history.listEnsuredPath(field.node());
+    int depth = path.indexOf(mergedNodes.getLast());
+    if (depth < 0) {
+      return false;
+    }
+    NodeId source = mergedNodes.getFirst();
+    for (NodeId node : path.subList(0, depth).reversed()) {
+      source = NodeId.ofEnsured(source, tree.getHeader(node).name());
+    }
+    NodeHistory sourceHistory = tree.getHistory(source);
+    return !sourceHistory.isEmpty()
+        && field.node().equals(sourceHistory.getLatest().mergedInto())
+        && Stream.of(field, Fact.ofField(source, field.field()))
+            .allMatch(fact -> isWrittenOnlyBy(fact, merge));
+  }
+
+  private boolean isWrittenOnlyBy(Fact fact, Writer writer) {
+    return chain.getView().listOperationsInView(fact).isEmpty()
+        && history.findVersion(
+                fact,
+                chain.getEffectiveBase(),
+                version -> version.writer().isAfter(writer) || writer.isAfter(version.writer()))
+            == null;
   }
 
   private boolean isSeen(FactHistory.Version version) {

@@ -273,15 +273,52 @@ record CauseFinder(TreeFacts tree, FactHistory history, Chain chain) {
             .filter(fact -> fact.kind() == Fact.Kind.EXISTENCE)
             .map(Fact::node)
             .anyMatch(
-                node ->
-                    node.isEnsured() && !isLiveSinceEffectiveBase(node) && canBeBelowMerge(node));
+                node -> node.isEnsured() && !isLiveSinceEffectiveBase(node) && canBeCopy(node));
+  }
+
+  /** Returns whether an own merge with children can have created {@code node} in the view. */
+  private boolean canBeCopy(NodeId node) {
+    NodeHistory headers = tree.getHistory(node);
+    if (headers.isEmpty()) {
+      return canBeBelowMerge(node, _ -> true);
+    }
+    Header position = headers.getLatest();
+    Predicate<OwnOperation> isIntoParent =
+        own -> own.getOperation().listNamedNodes().getLast().equals(position.parent());
+    if (canBeBelowMerge(node, isIntoParent.negate())) {
+      return true;
+    }
+    Set<OwnOperation> merges = new TreeSet<>();
+    // The condition is never true, so it sees each merge.
+    chain.getView().findLastMergeWithChildren(own -> isIntoParent.test(own) && !merges.add(own));
+    List<OwnOperation> copyingMerges = new ArrayList<>();
+    MissingFact.forEach(
+        merges,
+        merge -> {
+          if (canHaveSource(merge, position.name())) {
+            copyingMerges.add(merge);
+          }
+        });
+    return !copyingMerges.isEmpty();
+  }
+
+  /** Returns whether the view can have had an ensured child of that name below the duplicate. */
+  private boolean canHaveSource(OwnOperation merge, String name) {
+    NodeId duplicate = merge.getOperation().listNamedNodes().getFirst();
+    NodeId source = NodeId.ofEnsured(duplicate, name);
+    if (!tree.getHistory(source).isEmpty()) {
+      return true;
+    }
+    tree.confirmAbsent(source);
+    return !chain.getView().listOperationsInView(Fact.ofExistence(source)).isEmpty()
+        || canBeBelowMerge(duplicate, own -> own.compareTo(merge) != 0);
   }
 
   /**
    * Returns whether the view can have had {@code node} at or below a node that an own merge with
-   * children names.
+   * children names, which meets {@code isCounted}.
    */
-  private boolean canBeBelowMerge(NodeId node) {
+  private boolean canBeBelowMerge(NodeId node, Predicate<OwnOperation> isCounted) {
     Set<NodeId> visited = new HashSet<>(Set.of(node));
     Deque<NodeId> queue = new ArrayDeque<>(visited);
     while (!queue.isEmpty()) {
@@ -289,7 +326,8 @@ record CauseFinder(TreeFacts tree, FactHistory history, Chain chain) {
       if (chain
               .getView()
               .findLastMergeWithChildren(
-                  own -> own.getOperation().listNamedNodes().contains(ancestor))
+                  own ->
+                      isCounted.test(own) && own.getOperation().listNamedNodes().contains(ancestor))
           != null) {
         return true;
       }
@@ -329,7 +367,8 @@ record CauseFinder(TreeFacts tree, FactHistory history, Chain chain) {
 
   /** Step 1, with every change of {@code facts} counted as adverse. */
   private @Nullable Failure searchAnyWrite(GuardFailure guard, Collection<Fact> facts) {
-    return searchOtherChains(guard, facts, (_, version) -> version.isChange(), (_, _) -> {}, null, _ -> false);
+    return searchOtherChains(
+        guard, facts, (_, version) -> version.isChange(), (_, _) -> {}, null, _ -> false);
   }
 
   /**

@@ -197,7 +197,8 @@ record DiscardGuard(
     MissingFact.forEach(
         facts,
         fact -> {
-          if (!author.isUnchanged(fact, chain.getEffectiveBase()) && !author.hasDisplayedValue(fact)) {
+          if (!author.isUnchanged(fact, chain.getEffectiveBase())
+              && !author.hasDisplayedValue(fact)) {
             changed.add(fact);
           }
         });

@@ -61,11 +61,20 @@ class PartlyLostTreeScriptTest {
 
   @ParameterizedTest
   @CsvSource({
-    "insert, west", "insert, acme",
-    "move, west", "move, acme", "move, east",
-    "delete, west", "delete, acme", "delete, contact",
-    "merge, west", "merge, acme", "merge, contact", "merge, east",
-    "swap, acme", "swap, contact"
+    "insert, west",
+    "insert, acme",
+    "move, west",
+    "move, acme",
+    "move, east",
+    "delete, west",
+    "delete, acme",
+    "delete, contact",
+    "merge, west",
+    "merge, acme",
+    "merge, contact",
+    "merge, east",
+    "swap, acme",
+    "swap, contact"
   })
   void decidesEachOperationAndCommitsTheLaterOrder(String lostChange, String damagedNode) {
     createDamagedTree(lostChange, damagedNode);
@@ -222,7 +231,8 @@ class PartlyLostTreeScriptTest {
     backup.pages().replaceAll(page -> removeRecords(page, placementKey, timestamp));
     simulation = new Simulation(2);
     cluster =
-        new SimulatedCluster(simulation, 1, 3, RetentionPolicy.DEFAULT, /* isRestoreTarget= */ true);
+        new SimulatedCluster(
+            simulation, 1, 3, RetentionPolicy.DEFAULT, /* isRestoreTarget= */ true);
     epoch = new BackupOperator(simulation, cluster).restoreBackup(backup).getEpoch();
     fleet = new SimulatedFleet(simulation, cluster);
   }
@@ -230,7 +240,8 @@ class PartlyLostTreeScriptTest {
   private static ByteString removeRecords(ByteString page, long placementKey, long timestamp) {
     return BackupFormat.encodePage(
         BackupFormat.decodePage(page).getRecordsList().stream()
-            .filter(record -> record.getPlacementKey() != placementKey || !isFrom(record, timestamp))
+            .filter(
+                record -> record.getPlacementKey() != placementKey || !isFrom(record, timestamp))
             .toList());
   }
 
@@ -246,7 +257,8 @@ class PartlyLostTreeScriptTest {
     return upload(
             device,
             tx ->
-                nodesByName.put(name, tx.insert(nodesByName.get(parent), name, Map.of(), Placement.SPREAD)))
+                nodesByName.put(
+                    name, tx.insert(nodesByName.get(parent), name, Map.of(), Placement.SPREAD)))
         .getTimestamp();
   }
 

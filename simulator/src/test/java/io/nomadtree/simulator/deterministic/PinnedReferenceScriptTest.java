@@ -20,7 +20,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The timestamp of a pinned reference is part of its value. */
 class PinnedReferenceScriptTest extends ScriptedTestBase {
@@ -157,7 +156,20 @@ class PinnedReferenceScriptTest extends ScriptedTestBase {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
+  void expectOfAnEarlierSdkIsRefusedIfItsOwnMergeCopiedARenewal() {
+    NodeId source = shareEnsured(acme, "prices");
+    share(tx -> tx.repoint(source, "terms", NodeReference.pinned(bolt)));
+    TransactionId merge = queue(tx -> tx.mergeWithChildren(acme, bolt));
+    NodeId copy = NodeId.ofEnsured(bolt, "prices");
+    TransactionId expect =
+        queueUnobservedExpect(tx -> tx.expectEquals(copy, "terms", NodeReference.pinned(bolt)));
+    // The renewal pins no later than the base of the expect.
+    commit(office, tx -> tx.repoint(source, "terms", NodeReference.pinned(bolt)));
+
+    assertRefused(expect, GuardFailure.PREDICATE_FALSE, merge);
+  }
+
+  @Test
   void expectOfAnEarlierSdkCommitsOnAReferenceThatItsOwnMergeCopied() {
     NodeId source = shareEnsured(acme, "prices");
     share(tx -> tx.repoint(source, "terms", NodeReference.pinned(bolt)));

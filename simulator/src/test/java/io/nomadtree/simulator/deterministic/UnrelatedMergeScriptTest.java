@@ -58,16 +58,31 @@ class UnrelatedMergeScriptTest extends ScriptedTestBase {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void brokenBoundOfANewEnsuredNodeBelowTheTargetIsInvalid() {
+    queueMergeIntoUncarriedTarget();
+
+    assertFalseAtBase(
+        queue(tx -> tx.add(tx.ensure(bolt, "points"), "count", -1, Bounds.atLeast(0))));
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void brokenBoundOfANewEnsuredGrandchildOfTheTargetIsInvalid() {
+    queueMergeIntoUncarriedTarget();
+
+    assertFalseAtBase(
+        queue(
+            tx ->
+                tx.add(
+                    tx.ensure(tx.ensure(bolt, "points"), "2027"), "count", -1, Bounds.atLeast(0))));
+  }
+
+  private void queueMergeIntoUncarriedTarget() {
     commit(office, tx -> tx.insert(east, "twin", Map.of()));
     rep.getDevice()
         .subscribe(List.of(Subscription.newBuilder().setPath("/east").setDepth(1).build()));
     sync(rep);
     queue(tx -> tx.mergeWithChildren(tx.resolve("/east/twin"), bolt));
-
-    assertFalseAtBase(
-        queue(tx -> tx.add(tx.ensure(bolt, "points"), "count", -1, Bounds.atLeast(0))));
   }
 
   private TransactionId queueOverdraftOfNewNode() {
