@@ -16,6 +16,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BiPredicate;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -343,10 +344,39 @@ final class CauseSearch {
             .allMatch(
                 fact ->
                     isLiveSinceEffectiveBase(tree.findNode(fact.nodeId()))
-                        || !canBeBelowExpansion(fact.nodeId(), new HashSet<>()));
+                        || !canBeCopy(fact.nodeId()));
   }
 
-  private boolean canBeBelowExpansion(ByteString nodeId, Set<ByteString> visited) {
+  private boolean canBeCopy(ByteString nodeId) {
+    ModelNode node = tree.findNode(nodeId);
+    if (node == null) {
+      return canBeBelowExpansion(nodeId, _ -> true, new HashSet<>());
+    }
+    ByteString parentId = Objects.requireNonNull(node.getParent()).getId();
+    Predicate<Chain.OwnOperation> isIntoParent =
+        own ->
+            own.getOperation().getMerge().getWithChildren()
+                && own.getOperation().getMerge().getInto().equals(parentId);
+    return canBeBelowExpansion(nodeId, isIntoParent.negate(), new HashSet<>())
+        || chain.listOwnOperations().stream()
+            .filter(isIntoParent)
+            .anyMatch(merge -> canHaveSource(merge, node.getName()));
+  }
+
+  private boolean canHaveSource(Chain.OwnOperation merge, String name) {
+    ByteString duplicateId = merge.getOperation().getMerge().getNode();
+    ByteString sourceId = Identifiers.getEnsuredId(duplicateId, name);
+    return tree.findNode(sourceId) != null
+        || chain.listOwnOperations().stream()
+            .anyMatch(own -> own.namesAny(Set.of(Fact.ofExistence(sourceId))))
+        || canBeBelowExpansion(
+            duplicateId,
+            own -> !own.entry().equals(merge.entry()) || own.index() != merge.index(),
+            new HashSet<>());
+  }
+
+  private boolean canBeBelowExpansion(
+      ByteString nodeId, Predicate<Chain.OwnOperation> isCounted, Set<ByteString> visited) {
     if (!visited.add(nodeId)) {
       return false;
     }
@@ -355,6 +385,7 @@ final class CauseSearch {
     for (Chain.OwnOperation own : chain.listOwnOperations()) {
       Operation operation = own.getOperation();
       if (operation.getMerge().getWithChildren()
+          && isCounted.test(own)
           && ModelOperations.listNamedNodes(operation).contains(nodeId)) {
         return true;
       }
@@ -375,7 +406,8 @@ final class CauseSearch {
     }
     return parents.isEmpty()
         || parents.stream()
-            .anyMatch(parent -> canBeBelowExpansion(parent.getReference().getNode(), visited));
+            .anyMatch(
+                parent -> canBeBelowExpansion(parent.getReference().getNode(), isCounted, visited));
   }
 
   private boolean isLiveSinceEffectiveBase(@Nullable ModelNode node) {

@@ -1,6 +1,7 @@
 package io.nomadtree.simulator.checker;
 
 import com.google.protobuf.ByteString;
+import io.nomadtree.protocol.Merge;
 import io.nomadtree.protocol.Operation;
 import io.nomadtree.protocol.OperationKind;
 import io.nomadtree.protocol.Transaction;
@@ -327,11 +328,42 @@ final class Chain {
       return tree.getHistory(fact).getVersionsAbove(recordedBase).stream()
           .anyMatch(version -> !version.write().transaction().equals(entry));
     }
-    return (!isUnchanged(fact, effectiveBase) && !hasDisplayedValue(fact))
+    return (!isUnchanged(fact, effectiveBase) && !hasDisplayedValue(fact) && !isDisplayedCopy(fact))
         || listOwnOperations().stream()
             .filter(own -> own.namesAny(Set.of(fact)))
             .limit(1)
             .anyMatch(OwnOperation::hasFailed);
+  }
+
+  /** Returns whether {@code fact} is an own merge's copy of a field that the view showed. */
+  private boolean isDisplayedCopy(Fact fact) {
+    Write write = tree.getHistory(fact).findLastWrite();
+    if (write == null || !write.isExpansion() || !isOwn(write)) {
+      return false;
+    }
+    Merge merge = getOwnOperation(write).getOperation().getMerge();
+    ModelNode copy = tree.getNode(fact.nodeId());
+    ByteString sourceId = deriveSourceId(copy, merge);
+    ModelNode source = sourceId == null ? null : tree.findNode(sourceId);
+    Position.Ending ending = source == null ? null : source.getPosition().ending();
+    if (source == null || ending == null || !copy.equals(ending.into())) {
+      return false;
+    }
+    Set<Fact> facts = Set.of(fact, Fact.ofField(source.getId(), fact.field()));
+    return listOwnOperations().stream().noneMatch(own -> own.namesAny(facts))
+        && facts.stream()
+            .flatMap(each -> tree.getHistory(each).getVersionsAbove(effectiveBase).stream())
+            .allMatch(version -> Write.COMMIT_ORDER.compare(version.write(), write) == 0);
+  }
+
+  /** Returns null unless only ensured nodes lead from the merge's target to {@code node}. */
+  private static @Nullable ByteString deriveSourceId(ModelNode node, Merge merge) {
+    if (node.getId().equals(merge.getInto())) {
+      return merge.getNode();
+    }
+    ByteString parent =
+        node.isEnsured() ? deriveSourceId(Objects.requireNonNull(node.getParent()), merge) : null;
+    return parent == null ? null : Identifiers.getEnsuredId(parent, node.getName());
   }
 
   /** Returns the newest operation of a failed pending predecessor that names one of the facts. */
