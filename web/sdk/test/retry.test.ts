@@ -1,8 +1,12 @@
 /** What conformance/repair.json cannot express about retries. */
-import { expect, test } from "vitest";
+import { create, toBinary } from "@bufbuild/protobuf";
+import { expect, inject, test } from "vitest";
+import { SyncRequestSchema } from "../src/generated/nomadtree/v1/api_pb.js";
 import type { TransactionBuilder } from "../src/index.js";
 import { hashLosses } from "../src/model/observed-hash.js";
-import { MAX_TRANSACTION_BYTES } from "../src/model/limits.js";
+import { MAX_TRANSACTION_BYTES, PROTOCOL_VERSION } from "../src/model/limits.js";
+import { encodeNodeId } from "../src/wire/value-codec.js";
+import { FaultyLink } from "./faulty-link.js";
 import { commitTransaction, createTree, syncDevice } from "./fixtures.js";
 
 test("rejects an asynchronous amendment, and queues nothing", async () => {
@@ -212,4 +216,38 @@ test("does not mark the resolve of an amendment as replayed in a later retry", a
 
   expect(retry?.operations.map((each) => each.isReplayed ?? false)).toEqual([true, false, false]);
   expect(await syncDevice(rep)).toEqual(["committed"]);
+});
+
+test("retries under new IDs once another store has taken that of the order", async () => {
+  const { office, openRep, acme, path } = await createTree();
+  const link = new FaultyLink();
+  const rep = await openRep({ fetch: link.fetch });
+  const order = await rep.transact((tx) => tx.insert(acme, "order"));
+  await rep.transact((tx) => tx.insert(order.result, "line"));
+  const namesake = await commitTransaction(office, (tx) => tx.insert(acme, "order"));
+  expect(await syncDevice(rep)).toEqual(["refused", "refused"]);
+  await commitTransaction(office, (tx) => tx.delete(namesake));
+  const nonce = link.requests.flatMap(({ transactions }) => transactions)[0]?.id?.nonce ?? 0n;
+  const insert = { case: "insert", value: { parent: encodeNodeId(acme), name: "note" } } as const;
+  const request = create(SyncRequestSchema, {
+    protocolVersion: PROTOCOL_VERSION,
+    homeKey: nonce,
+    skipDownload: true,
+    transactions: [{ id: { homeKey: nonce, nonce }, operations: [{ kind: insert }] }],
+  });
+  const { urls, token } = inject("cluster");
+  const response = await fetch(`${urls[0]}/v1/sync`, {
+    method: "POST",
+    headers: { Authorization: `Bearer ${token}`, "Content-Type": "application/x-protobuf" },
+    body: toBinary(SyncRequestSchema, request),
+  });
+  await response.arrayBuffer();
+  await syncDevice(rep);
+
+  await rep.retry(order.id);
+  expect(await syncDevice(rep)).toEqual(["invalid", "invalid"]);
+  await rep.retry(order.id);
+
+  expect(await syncDevice(rep)).toEqual(["committed", "committed"]);
+  expect(rep.read((reader) => reader.findNode(`${path}/acme/order/line`))).toBeDefined();
 });

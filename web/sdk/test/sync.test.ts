@@ -378,3 +378,16 @@ test("an error of the server can be logged as JSON", async () => {
 
   expect(JSON.parse(JSON.stringify(error))).toMatchObject({ code: "UNAUTHENTICATED" });
 });
+
+test("sends the pin proof only while it has no cursor", async () => {
+  const { openRep } = await createTree();
+  const link = new FaultyLink();
+  const rep = await openRep({ fetch: link.fetch });
+  link.requests.length = 0;
+
+  await rep.resetCache();
+  await syncDevice(rep);
+  await syncDevice(rep);
+
+  expect(link.requests.map(({ pinProof }) => pinProof.length > 0)).toEqual([true, false]);
+});
