@@ -12,6 +12,5 @@
 - **Found by:** the checker, in 12 of 200 seeds of erasures.
 - **Cause:** the search takes only writes that changed the field. After the rewrite, the erasure's removal replaces an absent value.
 - **Fix:** for an erased guard, each write of its field counts. The verdict is now the same before and after the rewrite: `refused`, naming the removal or a later write.
-- **What remains:** a field that had no value has no removal, so there is no commit to name. That verdict stays `GUARD_FALSE_AT_BASE`, and its message names the erasure.
 - **Cost:** none.
-- **Test:** the one above, which expected `GUARD_FALSE_AT_BASE` before.
+- **Test:** the one above and `ErasureScriptTest.failsALateGuardOnAnErasedValue`, which expected `GUARD_FALSE_AT_BASE` before.

@@ -67,7 +67,8 @@ Clause (a) now accepts each fact that has the value which the server can derive 
 - **A field that own work wrote too.** The server applies the chain's writes to the value at the base. That is far less than [rebuilding the view](../validation.md), because it gives up
   at a failed or unpredicted write. Such a field no longer counts as changed, so [no refusal names it](k20-displayed-cause.md) either.
 
-SEEDS
+These shapes are rare in random work. In conflict seeds 5100001 to 5103000, with 25,000 refusals, `deletesAndMergesFailedOnDisplayedData` fell only from 116 to 114, and
+`conflictsWithDisplayedResult` from 101 to 100. No seed had a violation.
 
 **What remains.**
 

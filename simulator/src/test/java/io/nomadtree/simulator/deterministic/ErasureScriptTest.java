@@ -312,14 +312,15 @@ class ErasureScriptTest extends ErasureTestBase {
     TransactionId expect = rep.getDevice().transact(tx -> tx.readValidated(customer, "phone")).id();
     TransactionId add =
         rep.getDevice().transact(tx -> tx.add(customer, "balance", 5, Bounds.atLeast(0))).id();
+    TransactionId absent =
+        rep.getDevice().transact(tx -> tx.add(customer, "points", 5, Bounds.atLeast(0))).id();
 
-    complete(operator.erase(customer, "phone", "balance"));
+    complete(operator.erase(customer, "phone", "balance", "points"));
 
-    assertThat(List.of(expect, add))
+    assertThat(List.of(expect, add, absent))
         .allMatch(id -> getVerdict(rep, id).getGuardFailure() == GuardFailure.PREDICATE_FALSE);
-    assertThat(source.listVerdicts(rep.getDevice().getWatermark()))
-        .anyMatch(
-            verdict -> verdict.getError().getMessage().contains("erasure has removed values"));
+    assertThat(List.of(expect, add, absent))
+        .allMatch(id -> getVerdict(rep, id).getConflict().getAuthor().equals("operator"));
     assertThat(listCopies(store, PHONE)).isEmpty();
   }
 
