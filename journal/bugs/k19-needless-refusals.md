@@ -68,7 +68,8 @@ Clause (a) now accepts each fact that has the value which the server can derive 
   at a failed or unpredicted write. Such a field no longer counts as changed, so [no refusal names it](k20-displayed-cause.md) either.
 
 These shapes are rare in random work. In conflict seeds 5100001 to 5103000, with 25,000 refusals, `deletesAndMergesFailedOnDisplayedData` fell only from 116 to 114, and
-`conflictsWithDisplayedResult` from 101 to 100. No seed had a violation.
+`conflictsWithDisplayedResult` from 101 to 100. No seed had a violation. Of the 74 such failures in seeds 6100001 to 6102000, 25 had a node that own work placed and the operation did not list,
+23 an unpredicted write, 16 a failed predecessor, and 10 a lowered base or a node that was created above it.
 
 **What remains.**
 

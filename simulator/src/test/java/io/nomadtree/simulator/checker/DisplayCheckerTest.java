@@ -10,6 +10,7 @@ import static io.nomadtree.simulator.checker.Operations.delete;
 import static io.nomadtree.simulator.checker.Operations.ensure;
 import static io.nomadtree.simulator.checker.Operations.expectChildren;
 import static io.nomadtree.simulator.checker.Operations.insert;
+import static io.nomadtree.simulator.checker.Operations.max;
 import static io.nomadtree.simulator.checker.Operations.merge;
 import static io.nomadtree.simulator.checker.Operations.mergeWithChildren;
 import static io.nomadtree.simulator.checker.Operations.move;
@@ -160,9 +161,10 @@ class DisplayCheckerTest {
 
   @Test
   void countsDeleteThatFailsOnDisplayedData() {
-    Scenario.Upload unseen =
-        office.commit(delete(ACME_NOTE), rename(ACME, "other"), rename(ACME, "acme"));
-    rep.send(delete(ACME)).refuse(UNSEEN_CHANGE, unseen.getOperation(2));
+    Scenario.Upload unseen = office.commit(delete(ACME_NOTE), set(ACME, "phone", "2"));
+    rep.send(max(ACME, "phone", "2"), delete(ACME))
+        .setOperationIndex(1)
+        .refuse(UNSEEN_CHANGE, unseen.getOperation(1));
     scenario.assertPasses();
     assertThat(scenario.check().counts())
         .containsEntry("deletesAndMergesFailedOnDisplayedData", 1L)
