@@ -200,7 +200,8 @@ final class NodeResolver {
     if (writer.stamp() != null) {
       merges.holdersBySlot.forEach(this::protectNameLookup);
     }
-    if (!merges.holdersBySlot.isEmpty() && contradictsClaim(node, target)) {
+    if (!merges.holdersBySlot.isEmpty()
+        && contradictsClaim(node, target, /* hasTargetExisted= */ true)) {
       throw FailedGuard.ofEndedNode(node);
     }
     chain.addRedirect(node, target);
@@ -208,27 +209,37 @@ final class NodeResolver {
   }
 
   /**
-   * Throws if an ensure goes to the same {@code parent} as at its first commit, but the name has
-   * another holder than {@code child} there.
+   * Throws if an ensure goes to the same {@code parent} as at its first commit, and {@code child}
+   * contradicts its claim.
    */
-  void requireClaimedChild(NodeId requestedParent, String name, NodeId parent, NodeId child) {
+  void requireClaimedChild(
+      NodeId requestedParent, String name, NodeId parent, NodeId child, boolean isAdopted) {
     if (listClaimedTargets(requestedParent).contains(parent)
-        && contradictsClaim(NodeId.ofEnsured(requestedParent, name), child)) {
+        && contradictsClaim(NodeId.ofEnsured(requestedParent, name), child, isAdopted)) {
       throw FailedGuard.ofEndedNode(requestedParent);
     }
   }
 
   /**
-   * Returns whether the first commit has forwarded {@code node}, but not to {@code target} or to a
-   * node that merges lead there. A change of a name that preceded it has then yet to return.
+   * Returns whether the first commit has forwarded {@code node} to a rival of the live {@code
+   * target}: a sibling, or a missing node that can replace it. A change of a name has then yet to
+   * return. Other differences can come from a merge that is lost for good.
    */
-  private boolean contradictsClaim(NodeId node, NodeId target) {
+  private boolean contradictsClaim(NodeId node, NodeId target, boolean hasTargetExisted) {
     List<NodeId> claimed = listClaimedTargets(node);
-    return !claimed.isEmpty()
-        && !claimed.contains(target)
-        && claimed.stream()
-            .filter(first -> !hasNeverExisted(first))
-            .noneMatch(first -> target.equals(followMerges(first, new MergePath())));
+    if (claimed.isEmpty() || claimed.contains(target) || target.isRoot()) {
+      return false;
+    }
+    Header position = tree.getHeader(target);
+    NodeId ensured = NodeId.ofEnsured(position.parent(), position.name());
+    return claimed.stream()
+        .anyMatch(
+            first ->
+                hasNeverExisted(first)
+                    ? hasTargetExisted && (!first.isEnsured() || first.equals(ensured))
+                    : findTombstone(first) == null
+                        && !first.isRoot()
+                        && tree.getHeader(first).parent().equals(position.parent()));
   }
 
   private List<NodeId> listClaimedTargets(NodeId node) {

@@ -104,7 +104,8 @@ record PositionGuards(
     }
     if (isForwarded) {
       successors.checkUse(node);
-      resolver.requireClaimedChild(requestedParent, name, parent, node);
+      resolver.requireClaimedChild(
+          requestedParent, name, parent, node, /* isAdopted= */ slot == null || slot.isPresent());
       forwardEnsuredId(requestedParent, name, node, writer);
     }
   }

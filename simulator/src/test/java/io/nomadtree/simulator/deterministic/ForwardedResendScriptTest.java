@@ -101,6 +101,32 @@ class ForwardedResendScriptTest extends ScriptedTestBase {
     assertInboxIsEmpty();
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void commitsAtTheFirstSurvivorWithoutALostSecondMerge(Work work) {
+    share(tx -> tx.insert(west, "current", Map.of()));
+    BackupOperator.Backup backup = queueBehindMerge(work);
+    commit(office, tx -> tx.merge(bolt, west));
+    assertCommitted(forwarded);
+
+    restoreAndSyncInOrder(backup, rep);
+
+    assertThat(listInbox()).isEmpty();
+  }
+
+  @Test
+  void ensureCreatesItsChildWithoutTheLostInsertThatItHadAdopted() {
+    forwarded = queue(tx -> tx.add(tx.ensure(acme, "totals"), "count", 1));
+    commit(office, tx -> tx.merge(acme, bolt));
+    BackupOperator.Backup backup = createBackup();
+    commit(office, tx -> tx.insert(bolt, "totals", Map.of()));
+    assertCommitted(forwarded);
+
+    restoreAndSyncInOrder(backup, rep);
+
+    assertThat(listInbox()).isEmpty();
+  }
+
   /** Returns what each kind of {@link Work} writes at the holder of the name. */
   private List<String> listResults() {
     TreeNode moved = rep.getDevice().read(view -> view.getNode(order));
