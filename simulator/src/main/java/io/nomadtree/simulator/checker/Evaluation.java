@@ -257,7 +257,8 @@ final class Evaluation {
             : holder.getId();
     requireFreeName(parent, ensure.getName(), nodeId);
     if (listClaimedTargets(ensure.getParent()).contains(parent.getId())) {
-      requireClaimedTarget(tree.getNode(ensure.getParent()), requestedId, nodeId);
+      requireClaimedTarget(
+          tree.getNode(ensure.getParent()), requestedId, nodeId, parent, ensure.getName());
     }
     addRedirect(requestedId, nodeId);
     return operation.toBuilder().setEnsure(ensure.toBuilder().setParent(parent.getId())).build();
@@ -515,7 +516,8 @@ final class Evaluation {
       requirements.add(new Requirement(target, childName, permission, alternative));
     }
     if (!forwarding.lookups().isEmpty()) {
-      requireClaimedTarget(node, node.getId(), target.getId());
+      requireClaimedTarget(
+          node, node.getId(), target.getId(), target.getParent(), target.getName());
     }
     merges.add(ending.write());
     addRedirect(node.getId(), target.getId());
@@ -523,19 +525,25 @@ final class Evaluation {
   }
 
   /** By clause 4, {@code named} counts as ended if {@code from} has led elsewhere at first. */
-  private void requireClaimedTarget(ModelNode named, ByteString from, ByteString to)
+  private void requireClaimedTarget(
+      ModelNode named, ByteString from, ByteString to, @Nullable ModelNode parent, String name)
       throws InapplicableException {
     List<ByteString> claimedIds = listClaimedTargets(from);
-    boolean isReached =
-        claimedIds.contains(to)
-            || claimedIds.stream()
-                .flatMap(id -> Stream.ofNullable(tree.findNode(id)))
-                .flatMap(node -> Stream.ofNullable(Forwarding.follow(node).target()))
-                .anyMatch(target -> target.getId().equals(to));
-    if (!claimedIds.isEmpty() && !isReached) {
+    if (parent != null
+        && !claimedIds.contains(to)
+        && claimedIds.stream().anyMatch(id -> isRival(id, parent, name))) {
       noteUnavailable(named.getId());
       throw abort(createEndedFailure(named));
     }
+  }
+
+  private boolean isRival(ByteString id, ModelNode parent, String name) {
+    ModelNode node = tree.findNode(id);
+    return node != null
+        ? node.isLive() && parent.equals(node.getParent())
+        : parent.findLiveChild(name) != null
+            && (!Identifiers.isEnsured(id)
+                || id.equals(Identifiers.getEnsuredId(parent.getId(), name)));
   }
 
   private List<ByteString> listClaimedTargets(ByteString from) {
