@@ -21,3 +21,15 @@ Seeds 1 to 40, each of which passed with all rules:
 | The replay's check for a gap | 0. The scenario drops no queue, and after its changes the replay also misses a segment |
 
 Because of the second result, most standbys now begin before the first change and end after the last.
+
+## Runs
+
+The goal was 50,000 fresh seeds. The shared machine allowed about 3,600, on three builds, each before the last changes of the server.
+
+| Seeds | Failures |
+|---|---|
+| 1 to 492 | 4 with the lost segment |
+| 1,000,001 to 1,000,754, after its fix | None |
+| 2,000,001 to 2,002,389 | 4 in the scenario itself: two drew a cut from no verdicts, and two restarted a broken node without end |
+
+No seed showed a success that lacked an archived commit.

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Random;
+import java.util.Set;
 import java.util.TreeMap;
 
 /**
@@ -181,12 +182,18 @@ final class ArchiveRecorder {
     stores.add(new MemoryObjectStore(simulation));
   }
 
-  /** Returns false if all running nodes have the newest location. */
-  boolean restartOutdatedNode() {
+  /**
+   * Restarts a running node with a former location, unless {@code restartedNodes} has it, and adds
+   * it there. Returns false if there is none. A broken node keeps its location until its repair.
+   */
+  boolean restartOutdatedNode(Set<SimulatedNode> restartedNodes) {
     List<SimulatedNode> nodes =
-        listOutdatedNodes().stream().filter(SimulatedNode::isRunning).toList();
+        listOutdatedNodes().stream()
+            .filter(node -> node.isRunning() && !restartedNodes.contains(node))
+            .toList();
     if (!nodes.isEmpty()) {
       SimulatedNode node = nodes.get(random.nextInt(nodes.size()));
+      restartedNodes.add(node);
       node.kill();
       node.start();
     }

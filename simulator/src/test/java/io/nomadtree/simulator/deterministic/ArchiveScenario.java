@@ -22,12 +22,15 @@ import io.nomadtree.server.restore.Cut;
 import io.nomadtree.server.restore.RestorePlan;
 import io.nomadtree.server.retention.RetentionPolicy;
 import io.nomadtree.server.simulation.FaultInjector;
+import io.nomadtree.server.simulation.SimulatedNode;
 import io.nomadtree.server.simulation.Simulation;
 import java.time.Duration;
 import java.util.EnumSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.function.Supplier;
 
 /**
@@ -196,7 +199,8 @@ final class ArchiveScenario {
         default -> {
           count("movedArchives");
           recorder.beginMove();
-          while (recorder.restartOutdatedNode()) {
+          Set<SimulatedNode> restartedNodes = new HashSet<>();
+          while (recorder.restartOutdatedNode(restartedNodes)) {
             work(random.nextInt(10));
           }
         }
