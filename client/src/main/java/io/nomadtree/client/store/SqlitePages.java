@@ -105,7 +105,7 @@ final class SqlitePages implements AutoCloseable {
     } catch (IOException e) {
       throw new StoreException(StoreException.Kind.NO_SPACE, "cannot copy " + path + ": " + e, e);
     }
-    StoreFiles.syncDirectory(path.toAbsolutePath().getParent());
+    StoreFiles.syncDirectory(Objects.requireNonNull(path.toAbsolutePath().getParent()));
   }
 
   /** Another process can have repaired and opened the file. Closing it releases this lock. */
