@@ -19,14 +19,28 @@ record NodeProcess(ProcessHandle handle) {
    * Returns the process whose command line shows that it runs this configuration. That is {@code
    * recordedPid}, unless the command that started the node ended before it could record the pid.
    */
-  static Optional<NodeProcess> find(long recordedPid, Path configurationFile) {
+  static Optional<NodeProcess> find(long recordedPid, Path configurationFile, Path outputFile) {
     String expectedEnd = NodeLauncher.MAIN_CLASS + " " + configurationFile;
     Predicate<ProcessHandle> isNode =
         handle -> handle.info().commandLine().orElse("").endsWith(expectedEnd);
     return ProcessHandle.of(recordedPid)
         .filter(isNode)
-        .or(() -> ProcessHandle.allProcesses().filter(isNode).findFirst())
+        .or(
+            () ->
+                ProcessHandle.allProcesses()
+                    .filter(handle -> writesTo(handle, outputFile))
+                    .filter(isNode)
+                    .findFirst())
         .map(NodeProcess::new);
+  }
+
+  /** The command line of a node whose directory was renamed still has the former path. */
+  private static boolean writesTo(ProcessHandle handle, Path outputFile) {
+    try {
+      return Files.isSameFile(Path.of("/proc/" + handle.pid() + "/fd/1"), outputFile);
+    } catch (IOException e) {
+      return false;
+    }
   }
 
   boolean hasExited() {

@@ -39,7 +39,12 @@ final class ProcessTable {
     return directory.readManifest().nodes().stream()
         .filter(entry -> entry.id() == nodeId)
         .findFirst()
-        .flatMap(entry -> NodeProcess.find(entry.pid(), directory.getConfigurationFile(nodeId)));
+        .flatMap(
+            entry ->
+                NodeProcess.find(
+                    entry.pid(),
+                    directory.getConfigurationFile(nodeId),
+                    NodeLauncher.getOutputFile(directory, nodeId)));
   }
 
   /** Starts a process for each of {@code nodeIds} that has none, and returns the new ones. */

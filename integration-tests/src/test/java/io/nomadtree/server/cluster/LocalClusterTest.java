@@ -15,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -99,21 +100,30 @@ class LocalClusterTest {
   @Test
   void refusesSecondProcessOnOneDataDirectory() throws IOException {
     try (LocalCluster cluster = LocalCluster.start(directory, OPTIONS.withNodeCount(1))) {
-      Path manifestFile = directory.resolve("cluster.json");
-      String manifest = Files.readString(manifestFile);
-      Files.writeString(manifestFile, manifest.replaceAll("\"pid\" : \\d+", "\"pid\" : 0"));
-      try {
-        var second =
-            new ProcessTable(ClusterDirectory.open(directory))
-                .startProcesses(List.of(1))
-                .getFirst();
-        second.process().onExit().join();
+      var second =
+          new NodeLauncher(ClusterDirectory.open(directory), OPTIONS.launch(), Map.of())
+              .startProcess(1);
+      second.process().onExit().join();
 
-        assertThatThrownBy(second::checkAlive).hasMessageContaining("in use by another process");
-      } finally {
-        Files.writeString(manifestFile, manifest);
-      }
+      assertThatThrownBy(second::checkAlive).hasMessageContaining("in use by another process");
       assertThat(cluster.getStatus().isHealthy()).isTrue();
+    }
+  }
+
+  @Test
+  void takesNoNodeOfARenamedDirectoryForItsOwn() throws IOException {
+    try (LocalCluster cluster = LocalCluster.start(directory, OPTIONS.withNodeCount(1))) {
+      ClusterDirectory files = ClusterDirectory.open(directory);
+      Path configurationFile = files.getConfigurationFile(1);
+      Path outputFile = NodeLauncher.getOutputFile(files, 1);
+      assertThat(NodeProcess.find(0, configurationFile, outputFile).orElseThrow().handle().pid())
+          .isEqualTo(cluster.getPid(1).orElseThrow());
+
+      // A new directory has the same paths, and other files.
+      Files.move(outputFile, directory.resolve("former.out"));
+      Files.createFile(outputFile);
+
+      assertThat(NodeProcess.find(0, configurationFile, outputFile)).isEmpty();
     }
   }
 
