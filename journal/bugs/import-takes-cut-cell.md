@@ -14,6 +14,9 @@ The importer sees only the file, the mapping and the tree, and a correct file ha
 
 **Rejected or failed.** Refusing every file without a final line break, on paper: RFC 4180 allows it, and many programs save so.
 
+The first version refused complete files, as a model found by testing it: a quoted last cell, and a discount of `0` before a price. A closing quote now ends a cell, and no group of thousands begins with 0.
+Still open: a quoted `"20"` before `"199.99"` counts as a split number, because the parser does not say which cells were quoted (`takesNoQuotedNumberForASplitOne`, expected to fail).
+
 **Cost.** A complete file with that evidence needs a final line break, or its decimals. A small array for each number and last cell, until its column has two formats. Not measured.
 
 **Test.** `ImportSafeguardTest`: `rejectsALastCellThatIsShorterThanItsColumnUnlessItsLineEnds`, `rejectsAnUpdateWhoseLastCellIsAPrefixOfTheCurrentValue`, `rejectsANumberThatAnUnquotedCommaHasSplit`.

@@ -19,7 +19,7 @@ final class CellFormats {
   private static final int MIN_CELL_COUNT = 2;
 
   private static final Pattern NUMBER_WITH_COMMA =
-      Pattern.compile("[+-]?(\\d{1,3},\\d{3}\\.\\d+|\\d+,\\d+)");
+      Pattern.compile("[+-]?([1-9]\\d{0,2},\\d{3}\\.\\d+|\\d+,\\d+)");
 
   /** Two adjacent cells that are one number if the delimiter between them is a part of it. */
   private record SplitNumber(String location, String text) {}

@@ -62,7 +62,7 @@ final class CsvFile {
   /**
    * Passes each row that is not blank to {@code handler}, as its cells by column name. The cells of
    * titles go to {@code titleHandler}, with their location. Returns the last cell if it is imported
-   * and no line break follows it.
+   * and no line break or quote follows it.
    */
   @Nullable UnterminatedCell read(
       Consumer<Map<String, String>> handler, BiConsumer<String, String> titleHandler)
@@ -119,7 +119,7 @@ final class CsvFile {
     }
     formats.checkSplitNumbers();
     String column = formats.findLastColumn();
-    return input.endsWithLineBreak() || column == null || !lastLocation.equals(lastValidLocation)
+    return input.endsWithWholeCell() || column == null || !lastLocation.equals(lastValidLocation)
         ? null
         : new UnterminatedCell(lastLocation, column, formats.isLastCellShort());
   }

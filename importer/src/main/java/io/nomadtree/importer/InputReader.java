@@ -96,9 +96,9 @@ final class InputReader extends Reader {
         file + ": cannot read past line " + lineNumber + ": " + Failures.describe(cause), cause);
   }
 
-  /** Returns whether the text that has been read ends with a line break. */
-  boolean endsWithLineBreak() {
-    return lastCharacter == '\n' || lastCharacter == '\r';
+  /** Returns whether the text that has been read ends with a line break or a closing quote. */
+  boolean endsWithWholeCell() {
+    return lastCharacter == '\n' || lastCharacter == '\r' || lastCharacter == '"';
   }
 
   /** Resets the length that counts toward the row limit. */

@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A truncated file, or one with an exporter's artifacts, does not destroy the imported nodes. */
 class ImportSafeguardTest extends BulkTestBase {
@@ -84,6 +85,37 @@ class ImportSafeguardTest extends BulkTestBase {
 
     writeFile("prices.csv", rows.formatted("1,12 boxes", price));
     assertExitCode(runImport(), 0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"24", ""})
+  void importsAQuotedLastCellWithoutALineBreak(String last) throws IOException {
+    writeFile("mapping.json", "{\"tables\": [" + setPriceType(TABLE, "decimal") + "]}");
+
+    importPrices("a,9.50\nb,12.00\nc,\"%s\"".formatted(last));
+
+    assertThat(readSubtree(target)).hasSize(1 + 3);
+  }
+
+  @Test
+  void takesNoZeroForAGroupOfThousands() throws IOException {
+    assertImportsWithNotes("a,0.05,120.00\nb,0.15,130.00\nc,0,159.99\n");
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void takesNoQuotedNumberForASplitOne() throws IOException {
+    assertImportsWithNotes("a,9.99,x\nb,12.49,y\nc,\"20\",\"199.99\"\n");
+  }
+
+  private void assertImportsWithNotes(String rows) throws IOException {
+    String table =
+        setPriceType(TABLE, "decimal").replace("\"sku\":", "\"note\": \"text\", \"sku\":");
+    writeFile("mapping.json", "{\"tables\": [" + table + "]}");
+    writeFile("prices.csv", "sku,price,note\n" + rows);
+
+    assertExitCode(runImport(), 0);
+    assertThat(readSubtree(target)).hasSize(1 + 3);
   }
 
   private static String setPriceType(String table, String type) {
