@@ -71,13 +71,17 @@ export class IndexedDbStorage implements Storage {
       checkBlobReads(name);
     }
     const storage = new IndexedDbStorage(name, options.sqlite as Sqlite3Static | undefined);
+    let hasPendingErasure;
     try {
-      await callStorage("open", () => storage.#reserve.runWrite(() => storage.#records.connect()));
+      hasPendingErasure = await callStorage("open", async () => {
+        await storage.#reserve.runWrite(() => storage.#records.connect());
+        return storage.hasPendingErasure();
+      });
     } catch (error) {
       await storage.close();
       throw error;
     }
-    if (await storage.hasPendingErasure()) {
+    if (hasPendingErasure) {
       // The next open repeats it after a failure.
       await storage.runLocked(STATE_LOCK, () => storage.eraseDeleted()).catch(() => undefined);
     }

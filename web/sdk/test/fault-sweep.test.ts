@@ -3,7 +3,7 @@
  * and attachment must reach the server.
  */
 import { randomBytes } from "node:crypto";
-import { mkdirSync, readFileSync, writeFileSync } from "node:fs";
+import { readFileSync, writeFileSync } from "node:fs";
 import * as files from "node:fs/promises";
 import { basename, join } from "node:path";
 import { afterEach, expect, test, vi } from "vitest";
@@ -12,6 +12,7 @@ import { DirectoryStorage } from "../src/node.js";
 import { NodeSqlite } from "../src/store/node/node-sqlite.js";
 import { ResultCode, SqliteError } from "../src/store/sqlite/sql-database.js";
 import { createTree, openDevice, syncDevice } from "./fixtures.js";
+import { createSmallReserve } from "./small-reserve.js";
 import { createDirectory } from "./store-files.js";
 
 vi.mock("node:fs/promises", { spy: true });
@@ -56,14 +57,6 @@ async function interceptOperations(onOperation: (description: string, isSql: boo
       onOperation(`${String(values[0])} ${typeof values[1] === "string" ? values[1] : ""}`, true);
       return original.apply(this, values);
     });
-  }
-}
-
-/** The store counts the blocks of its reserve, and writing real ones would take most of the time. */
-function createSmallReserve(directory: string): void {
-  mkdirSync(join(directory, "reserve"), { recursive: true });
-  for (let index = 0; index < 54; index++) {
-    writeFileSync(join(directory, "reserve", index.toString(16).padStart(2, "0")), "");
   }
 }
 

@@ -9,6 +9,7 @@ import { QueryCache } from "../query/query-cache.js";
 import { DeviceStore, ignoreStoreFailure, UNKNOWN_SEQUENCE } from "../store/device-store.js";
 import { LocalLocks } from "../store/local-locks.js";
 import { MemoryReplica } from "../store/memory-replica.js";
+import type { OutboxEntry } from "../store/outbox-entry.js";
 import { clearLog, discardStagedChunks } from "../store/replica-log.js";
 import { loadReplica, needsMigration, rewriteReplica } from "../store/replica-store.js";
 import {
@@ -217,6 +218,26 @@ export class LocalState {
       this.publishRebuild("retryQueued", []);
       return this.outbox.pending.length > 0;
     });
+  }
+
+  /**
+   * Shows `entries`, which the outbox has gained since `view` was current. They are durable, so a failed
+   * read of the replica must not fail their save: the user would enter them again.
+   */
+  publishSave(view: LocalView, entries: readonly OutboxEntry[]): void {
+    if (view === this.#view) {
+      try {
+        entries.forEach(({ transaction }) => view.applyPending(transaction));
+      } catch (error) {
+        ignoreStoreFailure(error);
+      }
+    }
+    if (view !== this.#view || this.replica.hasFailed) {
+      this.publishRebuild("transactionSaved", "all");
+    } else {
+      this.liveQueries.update(view.keepChanges());
+      this.changeListeners.publish("transactionSaved");
+    }
   }
 
   /** Discards the view after a change of the verdicts, or of the replica's `changedIds`. */

@@ -77,9 +77,7 @@ export class TransactionBatch {
           const ids = this.#transactions.map(({ id }) => id);
           throw isWriteInDoubt(error) ? new SaveOutcomeUnknownError(ids, error) : error;
         });
-      this.#entries.forEach(({ transaction }) => view.applyPending(transaction));
-      local.liveQueries.update(view.keepChanges());
-      local.changeListeners.publish("transactionSaved");
+      local.publishSave(view, this.#entries);
     }
     return this.#transactions;
   }

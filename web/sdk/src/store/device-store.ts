@@ -1,6 +1,7 @@
 import { create, fromBinary, toBinary } from "@bufbuild/protobuf";
 import { randomBytes } from "@noble/hashes/utils.js";
 import { dequal } from "dequal";
+import { listAttachments } from "../attachments/attachment.js";
 import {
   DeviceStateSchema,
   type DeviceState,
@@ -446,6 +447,8 @@ export class DeviceStore {
       ...(last && { homeKey: encodeTransactionId(last.transaction.id).homeKey }),
       coveredSequence: decided.at(-1)?.sequence ?? 0n,
       serverEpoch: decided.at(-1)?.verdictMessage.epoch ?? 0,
+      // Their index can be lost too, and only this flag has it derived again.
+      hasAttachments: entries.some(({ transaction }) => listAttachments(transaction).length > 0),
       // The next sync removes those that are resolved.
       unresolvedSequences: decided.flatMap(({ sequence, verdict }) =>
         verdict.status === "committed" ? [] : sequence,

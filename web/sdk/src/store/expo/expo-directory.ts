@@ -1,3 +1,4 @@
+import { LocalLocks } from "../local-locks.js";
 import type { SqlDatabase } from "../sqlite/sql-database.js";
 import { collectPages, type FilePages, type StoreDirectory } from "../sqlite/store-directory.js";
 import type { ExpoDirectoryEntry, ExpoFile, ExpoModules } from "./expo-modules.js";
@@ -5,12 +6,16 @@ import { ExpoSqlite } from "./expo-sqlite.js";
 
 /** The suffix of a complete file that is about to replace the one without it. */
 const REPLACEMENT_SUFFIX = ".next";
+/** A second move of the same file would delete the destination that the first has made. */
+const MOVE_LOCK = "move";
 
 /**
  * A directory of `expo-file-system`, which cannot sync a file. SQLite syncs its own files and their
  * directory, and each other file has a checksum or can be written again.
  */
 export class ExpoDirectory implements StoreDirectory {
+  readonly #locks = new LocalLocks();
+
   constructor(
     private readonly modules: ExpoModules,
     private readonly uri: string,
@@ -27,13 +32,17 @@ export class ExpoDirectory implements StoreDirectory {
     return new ExpoSqlite(this.modules, this.uri, name);
   }
 
-  /** It also completes a `renameFile` that a kill has interrupted. */
-  async listKeys(): Promise<string[]> {
-    const listNames = () => (this.#entry.exists ? this.#entry.list().map(({ name }) => name) : []);
-    for (const name of listNames().filter((each) => each.endsWith(REPLACEMENT_SUFFIX))) {
-      await this.#moveFile(name, name.slice(0, -REPLACEMENT_SUFFIX.length));
-    }
-    return listNames().sort();
+  /** It also completes a `renameFile` that a kill or a failure has interrupted. */
+  listKeys(): Promise<string[]> {
+    return this.#locks.runLocked(MOVE_LOCK, async () => {
+      const names = new Set(this.#entry.exists ? this.#entry.list().map(({ name }) => name) : []);
+      for (const name of [...names].filter((each) => each.endsWith(REPLACEMENT_SUFFIX))) {
+        const newName = name.slice(0, -REPLACEMENT_SUFFIX.length);
+        await this.#moveFile(name, newName);
+        names.add(newName).delete(name);
+      }
+      return [...names].sort();
+    });
   }
 
   async readRange(firstKey: string, endKey: string): Promise<Uint8Array[]> {
@@ -92,9 +101,11 @@ export class ExpoDirectory implements StoreDirectory {
   }
 
   /** The binding deletes the destination first, so the file takes a name that says where it belongs. */
-  async renameFile(name: string, newName: string): Promise<void> {
-    await this.#moveFile(name, newName + REPLACEMENT_SUFFIX);
-    await this.listKeys();
+  renameFile(name: string, newName: string): Promise<void> {
+    return this.#locks.runLocked(MOVE_LOCK, async () => {
+      await this.#moveFile(name, newName + REPLACEMENT_SUFFIX);
+      await this.#moveFile(newName + REPLACEMENT_SUFFIX, newName);
+    });
   }
 
   linkFile(name: string, newName: string): Promise<void> {

@@ -24,6 +24,7 @@ export class RecordFile {
   hasLoss = false;
   /** Undefined after a failed write. A new connection rolls that back. */
   #table: RecordTable | undefined;
+  #isRenameInDoubt = false;
 
   constructor(private readonly directory: StoreDirectory) {}
 
@@ -91,6 +92,14 @@ export class RecordFile {
     await this.#installReplacement();
   }
 
+  /** Call it before each use. A failed rename can take effect later, and would discard new writes. */
+  async settleRename(): Promise<void> {
+    if (this.#isRenameInDoubt && !(await this.directory.listKeys()).includes(RECORD_FILE_NAME)) {
+      throw new Error(`${RECORD_FILE_NAME} is missing after a failed rename`);
+    }
+    this.#isRenameInDoubt = false;
+  }
+
   /** Removes the bytes of all replaced records. Moving rows between pages leaves copies of them. */
   rewrite(): Promise<void> {
     return this.replace({ records: this.table.listRecords(), hasLoss: this.hasLoss });
@@ -98,6 +107,7 @@ export class RecordFile {
 
   /** As `rewrite`, without any free space. The file keeps its size. */
   async clearInPlace(): Promise<void> {
+    await this.settleRename();
     // It also rolls back a failed write, so that nothing needs the journal.
     this.table.verify();
     this.close();
@@ -144,7 +154,9 @@ export class RecordFile {
   async #installReplacement(): Promise<void> {
     this.close();
     await deleteFile(this.directory, JOURNAL_NAME);
+    this.#isRenameInDoubt = true;
     await this.directory.renameFile(TEMPORARY_NAME, RECORD_FILE_NAME);
+    this.#isRenameInDoubt = false;
   }
 
   /** Returns a failure that damage or a bad sector can have caused, and throws any other. */

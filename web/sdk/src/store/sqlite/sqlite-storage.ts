@@ -219,6 +219,7 @@ export class SqliteStorage extends LocalLocks implements Storage {
       if (!this.#lock) {
         throw new Error("the storage is closed");
       }
+      await this.#records.settleRename();
       return action(this.#records);
     });
   }

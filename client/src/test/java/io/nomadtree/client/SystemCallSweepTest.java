@@ -37,7 +37,8 @@ class SystemCallSweepTest {
     FIRST_PAGE_REPAIR,
     TABLE_REPAIR,
     SAVE,
-    UPLOAD
+    UPLOAD,
+    RESET
   }
 
   enum Fault {
@@ -132,7 +133,7 @@ class SystemCallSweepTest {
       createStore(workload, directory);
       Device device = null;
       try {
-        if (phase == Phase.SAVE || phase == Phase.UPLOAD) {
+        if (phase == Phase.SAVE || phase == Phase.UPLOAD || phase == Phase.RESET) {
           device = workload.openDevice(SqliteStore.open(directory));
         }
         control.putInt(Integer.BYTES, fault.errorNumber).putInt(0, callNumber);
@@ -140,6 +141,8 @@ class SystemCallSweepTest {
           device = workload.openDevice(SqliteStore.open(directory));
         } else if (phase == Phase.SAVE) {
           workload.saveOrder(device);
+        } else if (phase == Phase.RESET) {
+          device.resetCache();
         } else {
           workload.uploadAll(device);
         }
