@@ -16,8 +16,8 @@ After a 413 for a single transaction above 16 KiB, both SDKs send a
 [placeholder](k16-changed-byte.md) under its ID. The verdict is invalid with `LIMIT_EXCEEDED`. The
 device keeps the whole transaction as a refusal, and can retry it in part, or after the limit is raised.
 
-A transaction that needs longer than the sync's timeout, or more bytes than any connection carries, still
-blocks the outbox. That cannot be told from a link that will improve.
+A transaction that needs longer than the sync's timeout, or more bytes than any connection carries, cannot
+be told from a link that will improve. It now [goes in pieces](large-transaction-blocks-outbox.md).
 
 ## Cost
 
@@ -26,5 +26,3 @@ The office sees the entry without its operations, and cannot retry it.
 ## Test
 
 `LinkFaultTest` and `link.test.ts`. Both had asserted that the transaction stays pending.
-
-"uploads an order behind a transaction that no connection carries" in `weak-link.test.ts` is expected to fail.

@@ -8,7 +8,7 @@ const STORE_METHODS = ["get", "getAll", "getAllKeys", "put", "delete"] as const;
 /** The calls that can fail with an error. `UnknownError` concerns all. */
 const CALL_PATTERNS: Record<string, RegExp> = {
   NotReadableError: /^get(All|File)? /,
-  QuotaExceededError: /^(put|delete|createWritable) /,
+  QuotaExceededError: /^(open|put|delete|createWritable) /,
 };
 
 /** Replaces a method with `fail` for each call that `isFailing` selects. */

@@ -65,6 +65,24 @@ test("commits a large transaction at 64 kbit/s with what it learned before a res
   expect(link.requests).toHaveLength(1);
 });
 
+test("commits a transaction that takes longer than the timeout of each sync", async () => {
+  const { openRep, acme } = await createTree();
+  const link = new FaultyLink();
+  const rep = await openRep(link);
+  await queueOrders(rep, acme, 1, 100_000);
+  link.fault = (send, { transactions }) =>
+    transactions.length > 0 ? new Promise(() => undefined) : send();
+
+  const countNamed = async () => {
+    await rep.sync({ timeoutMillis: 4000 });
+    return link.requests.filter(({ transactionDigest }) => transactionDigest.length > 0).length;
+  };
+
+  await expect.poll(countNamed).toBeGreaterThan(0);
+
+  await syncDevice(rep);
+});
+
 test("divides an upload that a proxy rejects, and names the limit for one transaction", async () => {
   const { openRep, acme } = await createTree();
   const rep = await openRep({

@@ -103,15 +103,46 @@ test("assembles a chunk that a repeated download sends on a later page", async (
   expect(listNodes(rep, acme)).toEqual(listNodes(office, acme));
 });
 
-// An upload resumes only between transactions, and each needs its predecessor's verdict.
-test.fails("uploads an order behind a transaction that no connection carries", async () => {
-  const { openRep, acme } = await createTree();
+async function queueBehindLargeTransaction(randomByteCount: number) {
+  const tree = await createTree();
   const link = new FaultyLink();
-  const rep = await openRep(link);
-  await rep.transact((tx) => insertRandomNodes(tx, acme, 1, 200_000));
-  const { id } = await rep.transact((tx) => tx.add(acme, "total", 1));
+  const rep = await tree.openRep(link);
+  await rep.transact((tx) => {
+    for (let count = 0; count < randomByteCount; count += 200_000) {
+      insertRandomNodes(tx, tree.acme, 1, 200_000);
+    }
+  });
+  const { id } = await rep.transact((tx) => tx.add(tree.acme, "total", 1));
   link.fault = (send, request) =>
     toBinary(SyncRequestSchema, request).length > 50_000 ? failRequest(send, request) : send();
+  return { ...tree, link, rep, id };
+}
+
+test("uploads an order behind a transaction that no connection carries", async () => {
+  const { office, acme, rep } = await queueBehindLargeTransaction(200_000);
+
+  expect(await syncDevice(rep)).toEqual(["committed", "committed"]);
+
+  await syncDevice(office);
+  expect(listNodes(office, acme)).toEqual(listNodes(rep, acme));
+});
+
+test("sends a whole transaction again if a node ignores its digest", async () => {
+  const { link, rep } = await queueBehindLargeTransaction(200_000);
+  link.fault = (send, request) => {
+    if (request.transactionDigest.length === 0) {
+      return failRequest(send, request);
+    }
+    link.fault = (sendNext, next) => sendNext({ ...next, transactionDigest: new Uint8Array() });
+    return link.fault(send, request);
+  };
+
+  expect(await syncDevice(rep)).toEqual(["committed", "committed"]);
+});
+
+// A value in pieces has at most 1 MiB, and each transaction needs its predecessor's verdict.
+test.fails("uploads an order behind over 1 MiB that no connection carries", async () => {
+  const { rep, id } = await queueBehindLargeTransaction(1_000_000);
 
   await rep.sync({ timeoutMillis: 5000 });
 

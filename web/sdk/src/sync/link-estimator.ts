@@ -25,6 +25,7 @@ export class LinkEstimator {
   #uploadBytes: number;
   #bytesPerSecond: number;
   #hasDropped: boolean;
+  #splitsTransactions: boolean;
   #uploadCount = 0;
 
   constructor(stored: LinkEstimate) {
@@ -32,10 +33,16 @@ export class LinkEstimator {
     this.#uploadBytes = stored.uploadBytes || MAX_UPLOAD_BYTES;
     this.#bytesPerSecond = stored.uploadBytesPerSecond || MAX_BYTES_PER_SECOND;
     this.#hasDropped = stored.hasDropped;
+    this.#splitsTransactions = stored.splitsTransactions;
   }
 
   get uploadBytes(): number {
     return Math.min(this.#uploadBytes, this.#bytesPerSecond * MAX_BATCH_SECONDS);
+  }
+
+  /** The size of the largest transaction that is worth sending in one request. */
+  get maxTransactionBytes(): number {
+    return this.#splitsTransactions ? this.uploadBytes : Infinity;
   }
 
   get hasSmallestPages(): boolean {
@@ -49,6 +56,7 @@ export class LinkEstimator {
       uploadBytesPerSecond:
         this.#bytesPerSecond === MAX_BYTES_PER_SECOND ? 0 : this.#bytesPerSecond,
       hasDropped: this.#hasDropped,
+      splitsTransactions: this.#splitsTransactions,
       timeoutCount,
     });
   }
@@ -84,7 +92,7 @@ export class LinkEstimator {
   /** Returns false if the batches already have their minimum size. */
   tryHalveUpload(sentBytes: number): boolean {
     const isReducible = this.#uploadBytes > MIN_BYTES;
-    this.reduceUploads(sentBytes, 2);
+    this.#reduceUploadBytes(sentBytes, 2);
     return isReducible;
   }
 
@@ -95,7 +103,13 @@ export class LinkEstimator {
     return isRepeated;
   }
 
-  reduceUploads(sentBytes: number, divisor = REDUCTION_FACTOR): void {
+  /** Call it after a repeated drop. */
+  reduceUploads(sentBytes: number): void {
+    this.#splitsTransactions = true;
+    this.#reduceUploadBytes(sentBytes, REDUCTION_FACTOR);
+  }
+
+  #reduceUploadBytes(sentBytes: number, divisor: number): void {
     this.#uploadBytes = reduceBytes(Math.min(this.#uploadBytes, sentBytes), divisor);
     this.#uploadCount = 0;
   }
@@ -126,6 +140,7 @@ export class LinkEstimator {
       this.#uploadBytes = Math.min(MAX_UPLOAD_BYTES, 2 * this.#uploadBytes);
     }
     if (isSyncComplete) {
+      this.#splitsTransactions = false;
       this.pageBytes =
         this.pageBytes >= MAX_REDUCED_PAGE_BYTES ? 0 : this.pageBytes * REDUCTION_FACTOR;
     }

@@ -1,5 +1,4 @@
 import { create, fromBinary, toBinary } from "@bufbuild/protobuf";
-import { BinaryWriter, WireType } from "@bufbuild/protobuf/wire";
 import { dequal } from "dequal";
 import type { LinkEstimate } from "../generated/nomadtree/client/store_pb.js";
 import * as api from "../generated/nomadtree/v1/api_pb.js";
@@ -95,13 +94,14 @@ export class SyncSession {
       return false;
     }
     if (this.#unstoredUpload) {
-      const body = this.#encodeRequest(
-        this.#unstoredUpload.selectNext(upload, this.#link.uploadBytes),
-      );
+      const next = this.#unstoredUpload.selectNext(upload, this.#link.uploadBytes);
+      const body = this.#encodeRequest(next);
       const uploadMillis = this.#link.getUploadMillis(body.length);
-      const missing = await this.#unstoredUpload.sendRequest({ ...call, uploadMillis }, body);
+      const missing = await this.#unstoredUpload.sendRequest({ ...call, uploadMillis }, body, () =>
+        this.#values.stopNamingTransactions(),
+      );
       if (missing) {
-        await this.#continueValueUpload(missing, request);
+        await this.#continueValueUpload(missing, next);
       }
       return false;
     }
@@ -116,6 +116,7 @@ export class SyncSession {
     request.skipDownload =
       !isLast ||
       this.isUploadOnly ||
+      this.#namesTransaction(upload) ||
       (upload.entries.length > 0 && request.resumeToken.length > this.#link.uploadBytes);
     if (request.skipDownload) {
       request.resumeToken = new Uint8Array();
@@ -177,12 +178,23 @@ export class SyncSession {
   }
 
   #encodeRequest(upload: Upload): Uint8Array {
-    const request = this.#values.compactRequest(upload.request, this.#link.uploadBytes);
-    return encodeUpload({ ...upload, request }, this.#oversizedId);
+    const transactions = this.#listTransactions(upload);
+    return this.#values.encodeRequest(upload.request, transactions, this.#link);
   }
 
-  async #continueValueUpload(missing: api.MissingValue, request: api.SyncRequest): Promise<void> {
-    if (!this.#values.tryContinueUpload(missing, request, this.state.scope)) {
+  #listTransactions({ entries }: Upload): Uint8Array[] {
+    return entries.map(({ bytes, transaction }) =>
+      transaction.id === this.#oversizedId ? encodePlaceholder(bytes) : bytes,
+    );
+  }
+
+  #namesTransaction(upload: Upload): boolean {
+    const transactions = this.#listTransactions(upload);
+    return this.#values.findNamedTransaction(transactions, this.#link) !== undefined;
+  }
+
+  async #continueValueUpload(missing: api.MissingValue, upload: Upload): Promise<void> {
+    if (!this.#values.tryContinueUpload(missing, upload, this.state.scope)) {
       await this.state.restartDownload(false);
     }
     this.failover.recordProgress();
@@ -222,6 +234,9 @@ export class SyncSession {
           missing = kind.value;
           continue;
         }
+        if (kind.case === "end" && !stream.hasAllVerdicts) {
+          this.#values.stopNamingTransactions();
+        }
         if (kind.case !== "verdicts" && kind.case !== "error") {
           this.#values.endUpload();
         }
@@ -234,7 +249,7 @@ export class SyncSession {
         }
       }
       if (missing) {
-        await this.#continueValueUpload(missing, upload.request);
+        await this.#continueValueUpload(missing, upload);
         return false;
       }
       if (!stream.hasEnded) {
@@ -299,6 +314,9 @@ export class SyncSession {
     const isReducible = hasUpload || upload.request.resumeToken.length > 0;
     if (error.isTimeout && link.isUploadLong(sentBytes, elapsedMillis)) {
       link.recordUploadTimeout(sentBytes, elapsedMillis);
+      if (hasUpload && link.recordDrop()) {
+        link.reduceUploads(sentBytes);
+      }
     } else if (isReducible && link.recordDrop() && --this.#dropsUntilProbe <= 0) {
       const wasReachable = this.#isReachable;
       this.#isReachable = await isNodeReachable(call);
@@ -318,8 +336,9 @@ export class SyncSession {
   }
 
   /** Returns whether the next request is smaller than the rejected one. */
-  #tryReduceUpload({ entries: [first, second] }: Upload, requestBytes: number): boolean {
-    if (second) {
+  #tryReduceUpload(upload: Upload, requestBytes: number): boolean {
+    const [first, second] = upload.entries;
+    if (second || this.#namesTransaction(upload)) {
       return this.#link.tryHalveUpload(requestBytes);
     }
     if (
@@ -362,19 +381,6 @@ export class SyncSession {
     }
     return false;
   }
-}
-
-/** Appends the stored bytes of the transactions, since a resend must not differ by one field. */
-function encodeUpload(
-  { request, entries }: Upload,
-  oversizedId: TransactionId | undefined,
-): Uint8Array {
-  const writer = new BinaryWriter().raw(toBinary(api.SyncRequestSchema, request));
-  for (const { bytes, transaction } of entries) {
-    writer.tag(api.SyncRequestSchema.field.transactions.number, WireType.LengthDelimited);
-    writer.bytes(transaction.id === oversizedId ? encodePlaceholder(bytes) : bytes);
-  }
-  return writer.finish();
 }
 
 function encodePlaceholder(transaction: Uint8Array): Uint8Array {

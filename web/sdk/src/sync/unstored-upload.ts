@@ -28,8 +28,16 @@ export class UnstoredUpload {
     return { request: { ...request, skipDownload: true, resumeToken }, entries, isLast: false };
   }
 
-  /** Returns the value that the cluster needs before it decides the entries, if there is one. */
-  async sendRequest(call: Call, body: Uint8Array): Promise<MissingValue | undefined> {
+  /**
+   * Returns the value that the cluster needs before it decides the entries, if there is one.
+   *
+   * @param onIgnored is called before it throws for a reply without a verdict
+   */
+  async sendRequest(
+    call: Call,
+    body: Uint8Array,
+    onIgnored: () => void,
+  ): Promise<MissingValue | undefined> {
     const formerCount = this.entries.length;
     for await (const { kind } of streamFrames(call, "/v1/sync", body, SyncFrameSchema)) {
       if (kind.case === "error") {
@@ -41,6 +49,7 @@ export class UnstoredUpload {
       this.entries.splice(0, kind.case === "verdicts" ? kind.value.verdicts.length : 0);
     }
     if (this.entries.length === formerCount) {
+      onIgnored();
       throw new LinkError("the reply has no verdict");
     }
     return undefined;

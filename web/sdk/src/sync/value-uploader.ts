@@ -1,8 +1,10 @@
 import { create, toBinary } from "@bufbuild/protobuf";
+import { BinaryWriter, WireType } from "@bufbuild/protobuf/wire";
 import { sha256 } from "@noble/hashes/sha2.js";
 import { dequal } from "dequal";
 import {
   SubscriptionListSchema,
+  SyncRequestSchema,
   ValuePieceSchema,
   type MissingValue,
   type SyncEnd,
@@ -10,6 +12,8 @@ import {
 } from "../generated/nomadtree/v1/api_pb.js";
 import type { Subscription } from "../generated/nomadtree/v1/tree_pb.js";
 import { NomadtreeError } from "../model/errors.js";
+import type { Upload } from "../state/sync-state.js";
+import type { LinkEstimator } from "./link-estimator.js";
 
 const MAX_INLINE_SUBSCRIPTION_BYTES = 2 << 10;
 const MAX_PIECE_BYTES = 16 << 10;
@@ -21,14 +25,31 @@ const MAX_NAMED_VALUE_BYTES = 1 << 20;
  */
 export class ValueUploader {
   #missing: { value: MissingValue; content: Uint8Array } | undefined;
+  #namesTransactions = true;
 
   get isUploading(): boolean {
     return this.#missing !== undefined;
   }
 
-  /** Returns `request` as it is sent, with a piece of at most `maxBytes`. */
-  compactRequest(request: SyncRequest, maxBytes: number): SyncRequest {
+  /** Returns the only one of `transactions`, if it goes in pieces. */
+  findNamedTransaction([first, second]: readonly Uint8Array[], link: LinkEstimator) {
+    const isNamed =
+      first && !second && canName(first, Math.max(link.maxTransactionBytes, MAX_PIECE_BYTES));
+    return isNamed && this.#namesTransactions ? first : undefined;
+  }
+
+  /** Call it if a node has ignored a transaction's digest, as release 0.4.0 does. */
+  stopNamingTransactions(): void {
+    this.#namesTransactions = false;
+  }
+
+  /** Returns the body of `request` with `transactions`, and with a piece that `link` can carry. */
+  encodeRequest(request: SyncRequest, transactions: readonly Uint8Array[], link: LinkEstimator) {
     const compact = { ...request };
+    const named = this.findNamedTransaction(transactions, link);
+    if (named) {
+      compact.transactionDigest = sha256(named);
+    }
     const subscriptions = serializeSubscriptions(request.subscriptions);
     if (canName(subscriptions, MAX_INLINE_SUBSCRIPTION_BYTES)) {
       compact.subscriptions = [];
@@ -42,7 +63,7 @@ export class ValueUploader {
     if (this.#missing) {
       const { value, content } = this.#missing;
       const offset = Math.min(value.receivedBytes, content.length);
-      const endOffset = offset + Math.min(maxBytes, MAX_PIECE_BYTES);
+      const endOffset = offset + Math.min(link.uploadBytes, MAX_PIECE_BYTES);
       compact.piece = create(ValuePieceSchema, {
         digest: value.digest,
         offset,
@@ -50,19 +71,28 @@ export class ValueUploader {
         isLast: endOffset >= content.length,
       });
     }
-    return compact;
+    // It appends the stored bytes, since a resend must not differ by one field.
+    const writer = new BinaryWriter().raw(toBinary(SyncRequestSchema, compact));
+    for (const bytes of named ? [] : transactions) {
+      writer
+        .tag(SyncRequestSchema.field.transactions.number, WireType.LengthDelimited)
+        .bytes(bytes);
+    }
+    return writer.finish();
   }
 
   /**
-   * Makes the next requests carry a piece of `value`. Returns false if that is neither in `request`,
-   * before its compaction, nor the replica's `scope`.
+   * Makes the next requests carry a piece of `value`. Returns false if that is neither in `upload`
+   * nor the replica's `scope`.
    */
-  tryContinueUpload(value: MissingValue, request: SyncRequest, scope: Subscription[]): boolean {
+  tryContinueUpload(value: MissingValue, upload: Upload, scope: Subscription[]): boolean {
+    const { request, entries } = upload;
     const digest = new Uint8Array(value.digest);
     const content = [
       serializeSubscriptions(request.subscriptions),
       serializeSubscriptions(scope),
       request.cursor,
+      ...entries.slice(0, 1).map(({ bytes }) => bytes),
     ].find((candidate) => dequal(sha256(candidate), digest));
     this.#missing = content && { value, content };
     return content !== undefined;

@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.nomadtree.protocol.ChunkPart;
 import io.nomadtree.protocol.SyncFrame;
+import io.nomadtree.protocol.TransactionId;
 import java.io.IOException;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -68,6 +69,29 @@ class WeakLinkTest extends DeviceTestBase {
     assertThat(sync().isComplete()).isTrue();
 
     assertThat(getNumber(ACME, "total")).isEqualTo(7);
+  }
+
+  @Test
+  void namesATransactionThatNoConnectionCarriesUntilANodeIgnoresItsDigest() {
+    downloadTree();
+    TransactionId id = device.transact(tx -> tx.set(ACME, "notes", "x".repeat(100_000))).id();
+    for (int count = 0; count < 2; count++) {
+      server.addReply(
+          (request, frameConsumer) -> {
+            throw new IOException("connection reset");
+          });
+    }
+    server.addReply(
+        (request, frameConsumer) -> {
+          assertThat(request.getTransactionDigest()).hasSize(32);
+          assertThat(request.getSerializedSize()).isLessThan(500);
+          frameConsumer.accept(createEnd(0));
+        });
+    server.addReply(createVerdicts(createCommit(id, BASE + 1)), createEnd(BASE + 1));
+
+    assertThat(sync().isComplete()).isTrue();
+
+    assertThat(server.getLastRequest().getTransactionsList()).hasSize(1);
   }
 
   @Test

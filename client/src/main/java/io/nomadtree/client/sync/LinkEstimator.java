@@ -28,6 +28,7 @@ final class LinkEstimator {
   private int pageBytes;
   private int bytesPerSecond;
   private boolean hasDropped;
+  private boolean splitsTransactions;
   private int uploadCount;
 
   LinkEstimator(LinkEstimate stored) {
@@ -36,6 +37,7 @@ final class LinkEstimator {
     int storedRate = stored.getUploadBytesPerSecond();
     bytesPerSecond = storedRate == 0 ? MAX_BYTES_PER_SECOND : storedRate;
     hasDropped = stored.getHasDropped();
+    splitsTransactions = stored.getSplitsTransactions();
   }
 
   LinkEstimate.Builder toEstimate() {
@@ -43,11 +45,17 @@ final class LinkEstimator {
         .setUploadBytes(uploadBytes == MAX_UPLOAD_BYTES ? 0 : uploadBytes)
         .setPageBytes(pageBytes)
         .setUploadBytesPerSecond(bytesPerSecond == MAX_BYTES_PER_SECOND ? 0 : bytesPerSecond)
-        .setHasDropped(hasDropped);
+        .setHasDropped(hasDropped)
+        .setSplitsTransactions(splitsTransactions);
   }
 
   int getUploadBytes() {
     return Math.min(uploadBytes, bytesPerSecond * MAX_BATCH_SECONDS);
+  }
+
+  /** Returns the size of the largest transaction that is worth sending in one request. */
+  int getMaxTransactionBytes() {
+    return splitsTransactions ? getUploadBytes() : Integer.MAX_VALUE;
   }
 
   /** Returns 0 for the server's default. */
@@ -88,6 +96,7 @@ final class LinkEstimator {
 
   void recordUploadDrop(int sentBytes) {
     if (isRepeatedDrop()) {
+      splitsTransactions = true;
       reduceUploadBytes(sentBytes, REDUCTION_FACTOR);
     }
   }
@@ -115,6 +124,7 @@ final class LinkEstimator {
       uploadBytes = Math.min(MAX_UPLOAD_BYTES, 2 * uploadBytes);
     }
     if (isSyncComplete) {
+      splitsTransactions = false;
       pageBytes = pageBytes >= MAX_REDUCED_PAGE_BYTES ? 0 : pageBytes * REDUCTION_FACTOR;
     }
   }

@@ -128,19 +128,20 @@ public final class SyncSession {
     // The server may have committed any required entry already. A download that contained the
     // effect of a pending transaction would show it twice.
     SyncRequest.Builder builder = upload.request().setPageBytes(link.getPageBytes());
+    if (!entries.isEmpty() && Objects.equals(builder.getTransactions(0).getId(), oversizedId)) {
+      builder.setTransactions(0, Placeholders.createTooLarge(builder.getTransactions(0)));
+    }
     if (!isLastUpload
+        || values.namesTransaction(builder, link)
         || mode == Mode.UPLOAD_ONLY
         || (!entries.isEmpty() && builder.getResumeToken().size() > link.getUploadBytes())) {
       builder.setSkipDownload(true).clearResumeToken();
-    }
-    if (!entries.isEmpty() && Objects.equals(builder.getTransactions(0).getId(), oversizedId)) {
-      builder.setTransactions(0, Placeholders.createTooLarge(builder.getTransactions(0)));
     }
     if (link.hasSmallestPages()) {
       builder.setReceivedParts(assembler.beginRequest());
     }
     SyncRequest request = builder.build();
-    SyncRequest sent = values.compactRequest(request, link.getUploadBytes());
+    SyncRequest sent = values.compactRequest(request, link);
     stream = new SyncStream(request, sent, entries, state, verdicts::addAll);
     return new Request(call.withUploadMillis(link.getUploadMillis(sent.getSerializedSize())), sent);
   }
@@ -178,6 +179,9 @@ public final class SyncSession {
       failover.recordProgress();
       link.recordProgress();
       return;
+    }
+    if (frame.hasEnd() && !current.hasAllVerdicts()) {
+      values.stopNamingTransactions();
     }
     if (!frame.hasVerdicts() && !frame.hasError()) {
       values.endUpload();
@@ -301,12 +305,14 @@ public final class SyncSession {
     }
     int requestBytes = current.sent.getSerializedSize();
     List<Transaction> sent = current.request.getTransactionsList();
+    boolean isNamed = !current.sent.getTransactionDigest().isEmpty();
     if (sent.size() == 1
+        && !isNamed
         && sent.get(0).getSerializedSize() > Math.max(MIN_OMITTED_BYTES, requestBytes / 2)) {
       oversizedId = sent.get(0).getId();
       return true;
     }
-    return sent.size() > 1 && link.tryHalveUpload(requestBytes);
+    return (sent.size() > 1 || isNamed) && link.tryHalveUpload(requestBytes);
   }
 
   /**

@@ -8,6 +8,7 @@ import io.nomadtree.core.codec.SubscriptionLists;
 import io.nomadtree.protocol.MissingValue;
 import io.nomadtree.protocol.Subscription;
 import io.nomadtree.protocol.SyncRequest;
+import io.nomadtree.protocol.SyncRequestOrBuilder;
 import io.nomadtree.protocol.ValuePiece;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +23,7 @@ final class ValueUploader {
 
   private @Nullable MissingValue missing;
   private ByteString missingContent = ByteString.EMPTY;
+  private boolean namesTransactions = true;
 
   /** Returns the first subscriptions, which suffice for the choice of a home key. */
   static List<Subscription> selectForRegistration(List<Subscription> subscriptions) {
@@ -32,21 +34,40 @@ final class ValueUploader {
     return subscriptions.subList(0, count);
   }
 
-  /** Returns {@code request} as it is sent, with a piece of at most {@code maxBytes}. */
-  SyncRequest compactRequest(SyncRequest request, int maxBytes) {
+  /** Returns whether {@code request} has one transaction, which goes in pieces. */
+  boolean namesTransaction(SyncRequestOrBuilder request, LinkEstimator link) {
+    return namesTransactions
+        && request.getTransactionsCount() == 1
+        && canName(
+            request.getTransactions(0).getSerializedSize(),
+            Math.max(link.getMaxTransactionBytes(), MAX_PIECE_BYTES));
+  }
+
+  /** Call it if a node has ignored a transaction's digest, as release 0.4.0 does. */
+  void stopNamingTransactions() {
+    namesTransactions = false;
+  }
+
+  /** Returns {@code request} as it is sent, with a piece that {@code link} can carry. */
+  SyncRequest compactRequest(SyncRequest request, LinkEstimator link) {
     ByteString subscriptions = SubscriptionLists.serialize(request.getSubscriptionsList());
     SyncRequest.Builder compact = request.toBuilder();
-    if (canName(subscriptions, MAX_INLINE_SUBSCRIPTION_BYTES)) {
+    if (canName(subscriptions.size(), MAX_INLINE_SUBSCRIPTION_BYTES)) {
       compact.clearSubscriptions().setSubscriptionsDigest(Hashes.computeSha256(subscriptions));
       // Only an earlier SDK has stored such a cursor, and the reply replaces it with a small one.
-      if (canName(request.getCursor(), MAX_PIECE_BYTES)) {
+      if (canName(request.getCursor().size(), MAX_PIECE_BYTES)) {
         compact.clearCursor().setCursorDigest(Hashes.computeSha256(request.getCursor()));
       }
+    }
+    if (namesTransaction(request, link)) {
+      compact
+          .clearTransactions()
+          .setTransactionDigest(Hashes.computeSha256(serializeFirst(request)));
     }
     if (missing != null) {
       int size = missingContent.size();
       int offset = (int) Math.min(Integer.toUnsignedLong(missing.getReceivedBytes()), size);
-      int endOffset = Math.min(size, offset + Math.min(maxBytes, MAX_PIECE_BYTES));
+      int endOffset = Math.min(size, offset + Math.min(link.getUploadBytes(), MAX_PIECE_BYTES));
       compact.setPiece(
           ValuePiece.newBuilder()
               .setDigest(missing.getDigest())
@@ -57,8 +78,14 @@ final class ValueUploader {
     return compact.build();
   }
 
-  private static boolean canName(ByteString value, int maxInlineBytes) {
-    return value.size() > maxInlineBytes && value.size() <= Limits.MAX_NAMED_VALUE_BYTES;
+  private static ByteString serializeFirst(SyncRequest request) {
+    return request.getTransactionsCount() == 0
+        ? ByteString.EMPTY
+        : request.getTransactions(0).toByteString();
+  }
+
+  private static boolean canName(int byteCount, int maxInlineBytes) {
+    return byteCount > maxInlineBytes && byteCount <= Limits.MAX_NAMED_VALUE_BYTES;
   }
 
   /**
@@ -71,7 +98,8 @@ final class ValueUploader {
         List.of(
             SubscriptionLists.serialize(request.getSubscriptionsList()),
             SubscriptionLists.serialize(state.getScopeList()),
-            request.getCursor())) {
+            request.getCursor(),
+            serializeFirst(request))) {
       if (Hashes.computeSha256(content).equals(value.getDigest())) {
         missing = value;
         missingContent = content;

@@ -102,6 +102,11 @@ class OrderLookupTest extends OfficeTestBase {
         guard -> guard.expectEquals(guard.resolve(topPath + "/west/acme"), "phone", "1"));
 
     assertFails(() -> device.sync(SYNC_TIMEOUT), "the support role cannot send transactions");
+    assertFails(
+        () ->
+            support.post(
+                "/v1/sync", "{'protocolVersion':2,'homeKey':1,'transactionDigest':'AA=='}"),
+        "the support role cannot send transactions");
 
     assertThat(admin.get("/v1/transactions?author=%s", supportSubject).get("transactions"))
         .isEmpty();

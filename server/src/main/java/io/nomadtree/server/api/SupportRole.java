@@ -35,7 +35,7 @@ final class SupportRole {
   }
 
   static void checkSync(Principal principal, SyncInput input) {
-    if (!input.transactions().isEmpty()) {
+    if (!input.transactions().isEmpty() || !input.request().getTransactionDigest().isEmpty()) {
       checkWrite(principal, "send transactions");
     }
   }

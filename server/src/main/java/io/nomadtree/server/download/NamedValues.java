@@ -61,7 +61,12 @@ public final class NamedValues {
     ByteString digest = request.getCursorDigest();
     return digest.isEmpty()
         ? CompletableFuture.completedFuture(request.getCursor())
-        : load(digest).thenApply(_ -> requireValue(digest));
+        : loadValue(digest);
+  }
+
+  /** Completes with the value of {@code digest}, or fails with {@link MissingValueException}. */
+  public CompletableFuture<ByteString> loadValue(ByteString digest) {
+    return load(digest).thenApply(_ -> requireValue(digest));
   }
 
   /** Loads what {@link #getSubscriptions} and {@link #expandCursor} need. */

@@ -29,6 +29,7 @@ import io.nomadtree.server.rpc.ClusterVersion;
 import io.nomadtree.server.rpc.Futures;
 import io.nomadtree.server.runtime.StageEvent;
 import io.nomadtree.server.shard.Epochs;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -65,8 +66,8 @@ final class Sync {
   private final Principal principal;
   private final ByteString grants;
   private final SyncRequest request;
-  private final List<SyncInput.SerializedTransaction> transactions;
   private final NodeService.FrameSink sink;
+  private List<SyncInput.SerializedTransaction> transactions;
 
   /** What the responses so far have established. */
   private Download.Start start = new Download.Start(Epochs.INITIAL, 0, Set.of());
@@ -121,6 +122,10 @@ final class Sync {
     if (request.getHomeKey() == 0) {
       throw new NomadtreeException(ErrorCode.MALFORMED, "home_key must not be 0");
     }
+    if (!request.getTransactionDigest().isEmpty() && !input.transactions().isEmpty()) {
+      throw new NomadtreeException(
+          ErrorCode.MALFORMED, "a request with transaction_digest must have no transactions");
+    }
     if (request.getEpochOriginsCount() > Limits.MAX_EPOCH_ORIGINS) {
       throw new NomadtreeException(
           ErrorCode.LIMIT_EXCEEDED,
@@ -145,7 +150,9 @@ final class Sync {
     // The cursor also proves the store's pin and grants to the upload.
     return values
         .loadCursor()
-        .thenCompose(signedCursor -> prepareDownload(values, signedCursor))
+        .thenCompose(
+            signedCursor ->
+                loadTransaction(values).thenCompose(_ -> prepareDownload(values, signedCursor)))
         .thenCompose(_ -> uploadAndDownload())
         .exceptionallyCompose(
             failure -> {
@@ -153,6 +160,25 @@ final class Sync {
               return error instanceof MissingValueException missing
                   ? sink.send(missing.toFrame())
                   : CompletableFuture.failedFuture(error);
+            });
+  }
+
+  private CompletableFuture<Void> loadTransaction(NamedValues values) {
+    if (request.getTransactionDigest().isEmpty()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    return values
+        .loadValue(request.getTransactionDigest())
+        .thenAccept(
+            bytes -> {
+              try {
+                transactions = List.of(SyncInput.scanTransaction(bytes));
+              } catch (IOException e) {
+                throw new NomadtreeException(
+                    ErrorCode.MALFORMED,
+                    "the value of transaction_digest is not a Transaction: " + e.getMessage(),
+                    e);
+              }
             });
   }
 

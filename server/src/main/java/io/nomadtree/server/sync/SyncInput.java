@@ -48,7 +48,7 @@ public record SyncInput(SyncRequest request, List<SerializedTransaction> transac
         request.mergeFrom(serialized.substring(unparsedOffset)).build(), transactions);
   }
 
-  private static SerializedTransaction scanTransaction(ByteString bytes) throws IOException {
+  static SerializedTransaction scanTransaction(ByteString bytes) throws IOException {
     CodedInputStream input = bytes.newCodedInput();
     long base = 0;
     int operationCount = 0;

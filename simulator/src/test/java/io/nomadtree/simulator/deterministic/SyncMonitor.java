@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.Message;
 import io.nomadtree.client.Device;
 import io.nomadtree.client.store.MemoryStore;
+import io.nomadtree.client.store.OutboxEntry;
+import io.nomadtree.core.Hashes;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.NomadtreeException;
 import io.nomadtree.core.codec.Chunks;
@@ -101,10 +103,26 @@ final class SyncMonitor {
     messageListener.accept(sent);
     request = sent;
     isRequestRevoked = idsBeforeRevocation != null;
-    recorder.recordRequest(sent);
+    recorder.recordRequest(addNamedTransaction(sent));
     if (sent.getResumeToken().isEmpty()) {
       downloadedChanges.clear();
     }
+  }
+
+  private SyncRequest addNamedTransaction(SyncRequest sent) {
+    if (sent.getTransactionDigest().isEmpty()) {
+      return sent;
+    }
+    coverage.count("namedTransactions");
+    Transaction named =
+        store.readEntries(1, Integer.MAX_VALUE).stream()
+            .map(OutboxEntry::transaction)
+            .filter(
+                each ->
+                    Hashes.computeSha256(each.toByteString()).equals(sent.getTransactionDigest()))
+            .findAny()
+            .orElseThrow();
+    return sent.toBuilder().addTransactions(named).build();
   }
 
   /** Call it before the session gets the frame. */
