@@ -1,8 +1,9 @@
 import { randomBytes } from "node:crypto";
-import { expect, onTestFinished, test } from "vitest";
+import { expect, onTestFinished, test, vi } from "vitest";
 import { runCommand } from "../../test-support/cluster.js";
 import { MemoryStorage, type Attachment, type Device } from "../src/index.js";
 import { DirectoryStorage } from "../src/node.js";
+import { NodeSqlite } from "../src/store/node/node-sqlite.js";
 import { FaultyLink, replyWithFrames } from "./faulty-link.js";
 import { commitTransaction, createTree, startOwnCluster, syncDevice } from "./fixtures.js";
 import { createDirectory, createSecret, listFilesWithText } from "./store-files.js";
@@ -158,6 +159,45 @@ test("an attachment that is lost together with the index is listed as damaged", 
 
   expect(await rep.uploadAttachments(OPTIONS)).toMatchObject({ pendingCount: 1 });
   expect(rep.getPendingAttachments()).toMatchObject([{ isDamaged: true }]);
+});
+
+test("an attachment whose transaction is lost is pending until its content is attached again", async () => {
+  const { office, acme, bolt, openRep } = await createTree();
+  const storage = new MemoryStorage();
+  const first = await openRep({}, storage);
+  const { result: lost } = await first.transact((tx) => tx.attach(acme, "photo", PHOTO));
+  // Only a successor names a transaction, so the placeholder of the first gets another ID.
+  await first.transact((tx) => tx.add(acme, "total", 1));
+  await first.close();
+  for (const key of [...storage.records.keys()].filter((each) => each.startsWith("entry/"))) {
+    storage.records.delete(key);
+  }
+  const rep = await openRep({}, storage);
+  expect(await rep.uploadAttachments(OPTIONS)).toMatchObject({ pendingCount: 1 });
+
+  const content = await rep.readAttachment(lost);
+  const attachment = await commitTransaction(rep, (tx) => tx.attach(bolt, "photo", content));
+  await rep.uploadAttachments(OPTIONS);
+
+  expect(await rep.uploadAttachments(OPTIONS)).toMatchObject({ pendingCount: 0 });
+  await expectContent(office, attachment);
+});
+
+// The open finds the changed bits that a repair can still correct.
+test.fails("an open reads no content of attachments", async () => {
+  const { acme, openRep } = await createTree();
+  const directory = await createDirectory();
+  const rep = await openRep({}, await DirectoryStorage.open(directory));
+  await rep.transact((tx) => tx.attach(acme, "photo", PHOTO));
+  await rep.close();
+  const query = vi.spyOn(NodeSqlite.prototype, "query");
+  onTestFinished(() => query.mockRestore());
+
+  await (await DirectoryStorage.open(directory)).close();
+
+  const values = query.mock.results.flatMap(({ value }) => (value as unknown[][]).flat());
+  const sizes = values.map((value) => (value instanceof Uint8Array ? value.length : 0));
+  expect(sizes.reduce((sum, size) => sum + size)).toBeLessThan(PHOTO.length);
 });
 
 test("content is pending again, and not released, once the archive can lack it", async () => {

@@ -205,6 +205,12 @@ class Upload {
       await this.change((held) => held.updateRecord(this.record, stored));
     } else if (response?.status === Status.UNUSED) {
       await this.change((held) => held.deleteRecords([this.record]));
+    } else if (response?.status === Status.DEFERRED) {
+      await this.access(async (held) => {
+        if (await held.tryDeleteAttachedAgain(this.record)) {
+          this.local.changeListeners.publish("attachmentsChanged");
+        }
+      });
     }
     return response?.status === Status.STORED;
   }

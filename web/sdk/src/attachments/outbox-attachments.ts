@@ -166,6 +166,19 @@ export class OutboxAttachments {
     );
   }
 
+  /**
+   * Call it if the server lacks the transaction of `record`. If the store has lost that too, nothing can
+   * upload the content, so it is deleted once the server has stored it for another transaction.
+   */
+  async tryDeleteAttachedAgain(record: LocalAttachment): Promise<boolean> {
+    const getHash = ({ attachment }: LocalAttachment) => parseAttachment(attachment).sha256;
+    const isReplaced =
+      this.records.some((each) => this.isStored(each) && getHash(each) === getHash(record)) &&
+      !(await this.#findEntry(record));
+    await this.deleteRecords(isReplaced ? [record] : []);
+    return isReplaced;
+  }
+
   /** Deletes the content whose value an erasure has removed from its entry. */
   async deleteErased(): Promise<void> {
     const erased = [];
@@ -183,14 +196,19 @@ export class OutboxAttachments {
    * the server knows that: the entry is lost, or a retry can have put the value elsewhere.
    */
   async findDecidingEntry(record: LocalAttachment): Promise<OutboxEntry | undefined> {
-    const [entry] = await this.store.readEntries(record.sequence, 1);
-    if (entry?.transaction.id !== decodeTransactionId(record.transaction)) {
+    const entry = await this.#findEntry(record);
+    if (!entry) {
       return undefined;
     }
     const isResolved =
       entry.verdict && entry.verdict.status !== "committed" && !this.#isUnresolved(record);
     // A placeholder has no operations.
     return isResolved || entry.transaction.operations.length === 0 ? undefined : entry;
+  }
+
+  async #findEntry({ sequence, transaction }: LocalAttachment): Promise<OutboxEntry | undefined> {
+    const [entry] = await this.store.readEntries(sequence, 1);
+    return entry?.transaction.id === decodeTransactionId(transaction) ? entry : undefined;
   }
 
   /** Returns undefined if the chunk is missing or unreadable. Each upload reads it again. */

@@ -176,6 +176,7 @@ final class DeviceAttachments {
     switch (response.getStatus()) {
       case STORED -> held.markStored(response.getTimestamp());
       case UNUSED -> held.delete();
+      case DEFERRED -> held.deleteIfAttachedAgain();
       default -> {}
     }
     return response.getStatus() == UploadAttachmentResponse.Status.STORED;

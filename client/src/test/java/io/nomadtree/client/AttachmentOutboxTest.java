@@ -14,9 +14,11 @@ import io.nomadtree.client.store.StoreException;
 import io.nomadtree.core.Attachment;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.core.NomadtreeException;
+import io.nomadtree.core.TransactionIds;
 import io.nomadtree.protocol.DownloadAttachmentResponse;
 import io.nomadtree.protocol.ErrorCode;
 import io.nomadtree.protocol.SyncFrame;
+import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.protocol.UploadAttachmentRequest;
 import io.nomadtree.protocol.UploadAttachmentResponse;
@@ -27,6 +29,7 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -121,6 +124,34 @@ class AttachmentOutboxTest extends DeviceTestBase {
     restartDevice();
 
     assertThat(device.uploadAttachments(TIMEOUT).storedCount()).isOne();
+    assertThat(received.toByteArray()).isEqualTo(photo);
+  }
+
+  @Test
+  void keepsTheContentOfALostTransactionUntilItIsAttachedAgain() throws IOException {
+    String lostId = TransactionIds.format(attachPhoto());
+    server.responder =
+        request ->
+            ((UploadAttachmentRequest) request).getTransaction().equals(lostId)
+                ? UploadAttachmentResponse.newBuilder().setStatus(Status.DEFERRED).build()
+                : receivePart(request);
+    closeDevice();
+    Files.write(directory.resolve("device.sqlite"), new byte[0]);
+    assertThatThrownBy(this::openDevice).isInstanceOf(StoreException.class);
+    openDevice();
+    byte[] content = device.readAttachment(device.getPendingAttachments().get(0).attachment());
+    device.transact(tx -> tx.attach(tx.insert(NodeId.ROOT, "again", Map.of()), "photo", content));
+    assertThat(device.uploadAttachments(TIMEOUT).pendingCount()).isEqualTo(2);
+
+    List<SyncFrame> frames = new ArrayList<>();
+    for (Transaction pending : device.getPendingTransactions()) {
+      frames.add(createVerdicts(createCommit(pending.getId(), 200)));
+    }
+    frames.add(createEnd(200));
+    assertThat(syncWith(frames.toArray(SyncFrame[]::new)).isComplete()).isTrue();
+    device.uploadAttachments(TIMEOUT);
+
+    assertThat(device.uploadAttachments(TIMEOUT).pendingCount()).isZero();
     assertThat(received.toByteArray()).isEqualTo(photo);
   }
 

@@ -10,6 +10,7 @@ import static io.nomadtree.client.TestFrames.createVerdicts;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nomadtree.client.connection.ClientOptions;
+import io.nomadtree.client.query.ChildQuery;
 import io.nomadtree.client.query.FieldCondition;
 import io.nomadtree.client.query.TotalsQuery;
 import io.nomadtree.client.store.DeviceStore;
@@ -35,6 +36,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A total over 3 accounts of 100 orders of 40 lines, which is large enough to be stored. */
 final class StoredTotalsTest extends DeviceTestBase {
@@ -74,6 +76,18 @@ final class StoredTotalsTest extends DeviceTestBase {
     openCountingDevice();
 
     assertThat(readTotals()).containsExactly(11_879, 40);
+    assertThat(readCount).isLessThan(MAX_READ_COUNT);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void repeatsNoScanOfQueryNodesAfterAStart() {
+    ChildQuery query = ChildQuery.orderBy("quantity").limit(1);
+    device.read(reader -> reader.queryNodes("/*/*/*/*", List.of(), query));
+    openCountingDevice();
+
+    device.read(reader -> reader.queryNodes("/*/*/*/*", List.of(), query));
+
     assertThat(readCount).isLessThan(MAX_READ_COUNT);
   }
 

@@ -116,6 +116,11 @@ public final class HeldAttachment {
     local.runExclusive(() -> attachments.delete(key));
   }
 
+  /** As {@link OutboxAttachments#deleteIfAttachedAgain}. */
+  public void deleteIfAttachedAgain() {
+    local.runExclusive(() -> attachments.deleteIfAttachedAgain(key));
+  }
+
   private boolean isReadableAndIntact() {
     try {
       return attachments.hasContent(key, getAttachment());

@@ -213,6 +213,24 @@ final class OutboxAttachments {
     return sequences;
   }
 
+  /**
+   * Call it if the server lacks the transaction of {@code key}. If the store has lost that too,
+   * nothing can upload the content, so it is deleted once the server has stored it for another one.
+   */
+  void deleteIfAttachedAgain(String key) {
+    LocalAttachment record = recordsByKey.get(key);
+    if (record != null
+        && recordsByKey.values().stream()
+            .anyMatch(other -> isStored(other) && getHash(other).equals(getHash(record)))
+        && findOwnEntry(record) == null) {
+      delete(key);
+    }
+  }
+
+  private static String getHash(LocalAttachment record) {
+    return Attachment.parse(record.getAttachment()).sha256();
+  }
+
   /** Deletes the content whose value an erasure has removed from its entry. */
   void deleteErased(Set<Long> unresolvedSequences) {
     StoreException failure = retryLoad();
@@ -235,10 +253,8 @@ final class OutboxAttachments {
    * only the server knows that: the entry is lost, or a retry can have put the value elsewhere.
    */
   @Nullable OutboxEntry findDecidingEntry(LocalAttachment record, Set<Long> unresolvedSequences) {
-    OutboxEntry entry = findEntry(record.getSequence());
-    if (entry == null
-        || !entry.transaction().getId().equals(record.getTransaction())
-        || isEmptyPlaceholder(entry)) {
+    OutboxEntry entry = findOwnEntry(record);
+    if (entry == null || isEmptyPlaceholder(entry)) {
       return null;
     }
     boolean isResolved =
@@ -279,6 +295,13 @@ final class OutboxAttachments {
     return key.matches("[0-7][0-9a-f]{15}-.*")
         ? Long.parseLong(key.substring(0, SEQUENCE_DIGIT_COUNT), 16)
         : 0;
+  }
+
+  private @Nullable OutboxEntry findOwnEntry(LocalAttachment record) {
+    OutboxEntry entry = findEntry(record.getSequence());
+    return entry != null && entry.transaction().getId().equals(record.getTransaction())
+        ? entry
+        : null;
   }
 
   private @Nullable OutboxEntry findEntry(long sequence) {
