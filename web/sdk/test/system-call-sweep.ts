@@ -2,7 +2,8 @@
  * The program that `system-call-sweep.test.ts` runs with `fault-injector.c` loaded. Its arguments are
  * the platform and the phase, and it prints the results of `sweepPhase` for each error.
  */
-import { openSync, readFileSync, rmSync, writeFileSync, writeSync } from "node:fs";
+import { openSync, readFileSync, writeSync } from "node:fs";
+import { rm, writeFile } from "node:fs/promises";
 import { constants } from "node:os";
 import { join } from "node:path";
 import { DirectoryStorage } from "../src/node.js";
@@ -29,11 +30,11 @@ function createTarget(errorNumber: number): SweepTarget {
         ? ExpoStorage.open(String(round), createExpoModules(parent))
         : DirectoryStorage.open(getDirectory(round));
     },
-    damageStore: (round) => {
+    damageStore: async (round) => {
       const file = join(getDirectory(round), "device.sqlite");
-      return Promise.resolve(writeFileSync(file, readFileSync(file).fill(0, 0, 4096)));
+      await writeFile(file, readFileSync(file).fill(0, 0, 4096));
     },
-    deleteStore: (round) => Promise.resolve(rmSync(getDirectory(round), { recursive: true })),
+    deleteStore: (round) => rm(getDirectory(round), { recursive: true }),
     armFault: (callNumber) => {
       writeSync(controlFile, Int32Array.of(callNumber, errorNumber), 0, FAILED_CALL_OFFSET, 0);
     },
