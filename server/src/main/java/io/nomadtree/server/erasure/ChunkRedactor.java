@@ -236,8 +236,11 @@ final class ChunkRedactor {
                     .setFirstAttempt(id)
                     .setFrom(from.toBytes())
                     .setTo(to.toBytes());
-                target.result.setFirstKept(
-                    getEarlier(target.result.getFirstKept(), record.getVerdict().getTimestamp()));
+                long timestamp = record.getVerdict().getTimestamp();
+                target.result.setFirstKept(getEarlier(target.result.getFirstKept(), timestamp));
+                // Only a rewrite stores it, so a check must cause one.
+                target.result.setFirstChanged(
+                    getEarlier(target.result.getFirstChanged(), timestamp));
               }
             });
   }
