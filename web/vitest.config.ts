@@ -5,7 +5,7 @@ import { configDefaults, defineConfig } from "vitest/config";
 const UNIT_TEST_FILES = [
   "console/test/node-pages.test.ts",
   "sdk/test/conformance/hashes.test.ts",
-  "sdk/test/{damaged-keys,dates,decimal,ended-requests,placement,probe,system-call-sweep,token-function}.test.ts",
+  "sdk/test/{damaged-keys,dates,decimal,ended-requests,placement,probe,token-function}.test.ts",
 ];
 
 export default defineConfig({

@@ -113,7 +113,7 @@ final class SqliteReplicaTest {
 
     for (int page : logPages) {
       byte[] damaged = intact.clone();
-      damaged[(page - 1) * PAGE_BYTES + CELL_COUNT_OFFSET] = 1;
+      damaged[(page - 1) * PAGE_BYTES + CELL_COUNT_OFFSET] = 0;
       Files.write(file, damaged);
       try (SqliteDatabase database = SqliteDatabase.createUnlogged(file)) {
         SqliteIndexes indexes = new SqliteIndexes();
