@@ -6,6 +6,7 @@
 - **Fix:** a node's process is the one whose command line has its configuration, and the pid only saves the search. The search needs Linux. A drain lists the active nodes when it begins.
 - **Failed attempt:** the command line alone. A model that tested it renamed a running cluster's directory, and a new cluster at that path took the node for its own, and stopped it.
   The process must now also write to this directory's output file (`LocalClusterTest.takesNoNodeOfARenamedDirectoryForItsOwn`).
+  The two clusters still share the archive's path, so the new one then stops, and says so.
 - **Cost:** asking for a node that does not run looks at all processes. Not measured.
 - **Open:** a drain with `--url` names no directory, so it cannot update one.
 - **Tests:** `MembershipCommandsTest.managesANodeWhosePidAnInterruptedStartHasNotRecorded` and `reachesJoinedNodesAfterTheLastListedNodeIsDrainedWithoutWaiting`.

@@ -15,3 +15,8 @@ The same review found that no pattern of `run-tests` matched the package `io.nom
 
 **Not at risk, by reading.** Leases on partitions need six nodes, and we found no process test with that many.
 An upload of an attachment is `UNAVAILABLE` until its home shard has read the archive's header, but the SDKs and the commands resend it, and the shared cluster's first commit has waited for the archive.
+
+## A click on a link that changes
+
+A test of the rep app once waited in vain for the outbox after a click on the top bar's link, directly after a save. The link's badges are replaced when the verdict arrives,
+and a click whose target is removed while the button is down is lost. That cause is inferred: the failure was not reproduced. The tests now follow the link with the Enter key.

@@ -80,7 +80,8 @@ export class Rep {
   }
 
   async openOutbox(): Promise<void> {
-    await this.page.getByRole("banner").getByRole("link").click();
+    // A verdict replaces the link's badges, and a click is lost if that happens while it is down.
+    await this.page.getByRole("banner").getByRole("link").press("Enter");
     await this.main.getByRole("heading", { name: "Outbox" }).waitFor();
   }
 
