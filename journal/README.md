@@ -129,6 +129,7 @@ the [manual](../README.md#documentation) describes today's. [bugs/](bugs) has th
 - [Fewer packets between nodes](peer-packets.md)
 - [Admission: bound parsed objects, not only bytes](request-admission.md)
 - [The memory of reads and of chains](read-memory.md)
+- [One account for the heap](heap-account.md)
 - [Congestion collapse, and slow readers](congestion-collapse.md)
 - [What stands between a sync and 4 ms](sync-cpu-limits.md)
 - [The CPU of HTTP and TLS](http-and-tls.md)
@@ -171,6 +172,7 @@ the [manual](../README.md#documentation) describes today's. [bugs/](bugs) has th
 - [A model's review of the last changes of 0.4.0](last-changes-review-0.4.0.md)
 - [A model's review of the tightened tests](strict-tests-review.md)
 - [A model's review of the checker of 0.5.0](checker-review-0.5.0.md)
+- [A seeded scenario for replaced archives](archive-scenario.md)
 - [What the fixes of 0.5.0 cost](cost-of-fixes-0.5.0.md)
 - [Code review](code-review.md)
 - [Review of the release against its promises](release-review.md)
