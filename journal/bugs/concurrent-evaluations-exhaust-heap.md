@@ -21,7 +21,7 @@ A small transaction that reads over about 384 kB counts as large. Behind 12 of t
 a `max` on a text of 600 kB waited 32 s. Plain additions took at most 4.5 s, which was one pause.
 
 **What remains.** These are not counted, and were not seen to end a node: the locks that a shard holds for other nodes' evaluations,
-the encoded answers of a round before their size is known, and evaluations below 1 MiB.
+and evaluations below 1 MiB. The answers of a round [did end nodes later](concurrent-facts-exhaust-heap.md).
 One attempt to exhaust the heap with the answers did not: on one node with 256 MB, after a backup, 24 simultaneous deletes of subtrees with
 12 MB of values each all committed. Nor did the locks: on 12 nodes with 256 MB and one replica, 12 simultaneous JSON transactions, each with 60,000
 or 110,000 `expect`s of one node, all committed. The small evaluations were not tried. No failure is known, so none is listed as a known issue.

@@ -25,7 +25,6 @@ import io.nomadtree.server.shard.LockKey;
 import io.nomadtree.server.shard.Participant;
 import io.nomadtree.server.shard.ShardState;
 import io.nomadtree.server.tree.NodeHistory;
-import io.nomadtree.server.validation.ChainMemory;
 import io.nomadtree.server.validation.PredecessorLoader;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -37,6 +36,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -127,7 +127,7 @@ final class Attempt {
   private final Participant homeParticipant;
   private final ShardRouter router;
 
-  private final ChainMemory chainMemory;
+  private final EvaluationMemory memory;
   private final MemoryReserver memoryReserver;
 
   /** All rounds and the decision use one map, because locks are recorded by shard. */
@@ -145,6 +145,9 @@ final class Attempt {
   /** The parts of the round in progress. */
   private Map<Integer, ShardRound> shardRounds = Map.of();
 
+  /** By how much that round has raised the limits of its answers. */
+  private final AtomicLong raisedAnswerBytes = new AtomicLong();
+
   /** The first of the timestamps that it can still commit at, or LATEST. For the scheduler. */
   private long firstTimestamp = NodeHistory.LATEST;
 
@@ -161,7 +164,7 @@ final class Attempt {
       Participant homeParticipant,
       ShardRouter router,
       Set<Integer> downShardIds,
-      ChainMemory chainMemory,
+      EvaluationMemory memory,
       MemoryReserver memoryReserver) {
     this.key = key;
     this.upload = upload;
@@ -170,7 +173,7 @@ final class Attempt {
     this.leadership = leadership;
     this.homeParticipant = homeParticipant;
     this.router = router;
-    this.chainMemory = chainMemory;
+    this.memory = memory;
     this.memoryReserver = memoryReserver;
     isDistant = leadership.getLogLatency().isDistant();
     shardMap = router.getShardMap();
@@ -259,24 +262,28 @@ final class Attempt {
 
   private Supplier<CompletableFuture<?>> createRound(
       ReadRequests needs, boolean needsParents, boolean isOrdered) {
+    memory.checkFitsInHeap(
+        QueuedTransaction.countOperations(upload.chunk()),
+        upload.context().request().getSerializedSize(),
+        facts.getPartitionCount());
     roundCount++;
     int lockTimeoutMillis = isOrdered ? computeOrderedTimeoutMillis() : SHORT_LOCK_TIMEOUT_MILLIS;
     Map<Integer, PrepareRequest> requests = new TreeMap<>();
     shardRounds =
         needs.encodeByShard(
             shardMap, router.getClusterVersion(), mode == AttemptPlan.Mode.REHEARSAL);
+    raisedAnswerBytes.set(0);
+    long maxAnswerBytes =
+        needs.hasOptionalFacts
+            ? (MAX_OPTIONAL_FACT_BYTES - optionalFactBytes)
+                * OPTIONAL_ANSWER_FACTOR
+                / Math.max(OPTIONAL_ANSWER_FACTOR, shardRounds.size())
+            : CommitLimit.FACTS.getMaxSize();
     for (Map.Entry<Integer, ShardRound> round : shardRounds.entrySet()) {
       int shardId = round.getKey();
       ByteString locks = round.getValue().getLocks();
       round.getValue().query.setNeedsParents(needsParents);
-      if (needs.hasOptionalFacts) {
-        round
-            .getValue()
-            .setMaxAnswerBytes(
-                (MAX_OPTIONAL_FACT_BYTES - optionalFactBytes)
-                    * OPTIONAL_ANSWER_FACTOR
-                    / Math.max(OPTIONAL_ANSWER_FACTOR, shardRounds.size()));
-      }
+      round.getValue().limitAnswer(shardRounds.size(), maxAnswerBytes);
       PrepareRequest request =
           PrepareRequest.newBuilder()
               .setAttempt(key)
@@ -342,7 +349,7 @@ final class Attempt {
                 ancestors.join().forEach(facts.ancestors::putAll);
                 recentAncestors.join().forEach(facts.recentAncestors::putIfAbsent);
                 received.forEach(answer -> countFactBytes(answer, needs));
-                reserveMemory(/* effectBytes= */ 0);
+                reserveMemory(/* answerBytes= */ 0, /* effectBytes= */ 0);
                 received.forEach(this::addAnswer);
                 evaluate(timestamps);
                 evaluation.finish();
@@ -355,26 +362,44 @@ final class Attempt {
   }
 
   private CompletableFuture<Answer> send(int shardId, PrepareRequest request) {
+    return prepareShard(shardId, request)
+        .handle(
+            (answer, error) -> {
+              if (error != null) {
+                NomadtreeException cause = Futures.toError(error);
+                throw cause instanceof StaleShardMapException
+                        || cause instanceof InsufficientMemory
+                        || cause.getCode() == ErrorCode.LIMIT_EXCEEDED
+                    ? cause
+                    : new Blocked(shardId, null, String.valueOf(cause.getMessage()));
+              }
+              if (answer.getOutcome() != PrepareResponse.Outcome.PREPARED) {
+                throw new Blocked(
+                    shardId,
+                    answer.getOutcome(),
+                    "another commit holds a conflicting lock on shard " + shardId);
+              }
+              return new Answer(shardId, answer);
+            });
+  }
+
+  /** Repeats {@code request} with a higher limit for its answer, once it has reserved that. */
+  private CompletableFuture<PrepareResponse> prepareShard(int shardId, PrepareRequest request) {
+    ShardRound round = Objects.requireNonNull(shardRounds.get(shardId));
     CompletableFuture<PrepareResponse> response =
         shardId == key.getShardId()
             ? Futures.composeOn(leadership.getExecutor(), () -> homeParticipant.prepare(request))
             : callParticipant(shardId, request, isDistant ? router.findWitness(shardId) : null);
-    return response.handle(
-        (answer, error) -> {
-          if (error != null) {
-            NomadtreeException cause = Futures.toError(error);
-            throw cause instanceof StaleShardMapException
-                    || cause.getCode() == ErrorCode.LIMIT_EXCEEDED
-                ? cause
-                : new Blocked(shardId, null, String.valueOf(cause.getMessage()));
+    return response.exceptionallyCompose(
+        error -> {
+          NomadtreeException cause = Futures.toError(error);
+          long addedBytes =
+              cause.getCode() == ErrorCode.LIMIT_EXCEEDED ? round.raiseAnswerLimit() : 0;
+          if (addedBytes == 0) {
+            throw cause;
           }
-          if (answer.getOutcome() != PrepareResponse.Outcome.PREPARED) {
-            throw new Blocked(
-                shardId,
-                answer.getOutcome(),
-                "another commit holds a conflicting lock on shard " + shardId);
-          }
-          return new Answer(shardId, answer);
+          reserveMemory(raisedAnswerBytes.addAndGet(addedBytes), /* effectBytes= */ 0);
+          return prepareShard(shardId, request.toBuilder().setQuery(round.buildQuery()).build());
         });
   }
 
@@ -438,8 +463,9 @@ final class Attempt {
     CommitLimit.FACTS.checkSize(optionalFactBytes, MAX_OPTIONAL_FACT_BYTES);
   }
 
-  private void reserveMemory(long effectBytes) {
-    var usage = new EvaluationMemory.Usage(facts.byteCount, effectBytes, chainHeapBytes);
+  private void reserveMemory(long answerBytes, long effectBytes) {
+    var usage =
+        new EvaluationMemory.Usage(facts.byteCount, answerBytes, effectBytes, chainHeapBytes);
     if (!memoryReserver.tryReserve(usage)) {
       throw new InsufficientMemory(usage);
     }
@@ -451,11 +477,11 @@ final class Attempt {
         state.getStore(),
         upload.context().request().getHomeKey(),
         state.getCounters().getHorizon(),
-        chainMemory,
+        memory.getChainMemory(),
         heapBytes -> {
           if (heapBytes > chainHeapBytes) {
             chainHeapBytes = heapBytes;
-            reserveMemory(/* effectBytes= */ 0);
+            reserveMemory(/* answerBytes= */ 0, /* effectBytes= */ 0);
           }
         });
   }
@@ -502,7 +528,7 @@ final class Attempt {
         effectBytes += part.serialized().size();
       }
     }
-    reserveMemory(effectBytes);
+    reserveMemory(/* answerBytes= */ 0, effectBytes);
     DeviceRecord device =
         upload.isComplete() ? upload.context().getUpdatedDevice(!outcomes.isEmpty()) : null;
     ShardEntry entry =

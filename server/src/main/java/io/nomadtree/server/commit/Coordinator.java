@@ -349,9 +349,15 @@ public final class Coordinator {
             participant,
             router,
             downShardIds,
-            memory.getChainMemory(),
+            memory,
             usage -> reservation.tryGrow(estimateHeapBytes(request, usage)));
-    Supplier<CompletableFuture<?>> firstRound = attempt.createFirstRound(fullPlan.earlierFacts());
+    Supplier<CompletableFuture<?>> firstRound;
+    try {
+      firstRound = attempt.createFirstRound(fullPlan.earlierFacts());
+    } catch (NomadtreeException e) {
+      retryPrefix(upload, e, result);
+      return;
+    }
     if (plan.mode() == AttemptPlan.Mode.REHEARSAL) {
       rehearsals.add(key);
     }

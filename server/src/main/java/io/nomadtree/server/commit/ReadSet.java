@@ -148,6 +148,10 @@ final class ReadSet {
     return lastPartition;
   }
 
+  int getPartitionCount() {
+    return partitions.size();
+  }
+
   BlockState getBlock(NodeId member) {
     if (lastBlock == null || !TreeKeys.areInSameBlock(lastBlock.node, member)) {
       NodeId firstId = TreeKeys.getFirstIdOfBlock(member);

@@ -33,6 +33,17 @@ import java.util.Map;
 final class ShardRound {
   private static final int INITIAL_BYTES = 1024;
 
+  /** Of all answers of a round. */
+  private static final int UNCOUNTED_ROUND_BYTES = 512 << 10;
+
+  private static final int MIN_UNCOUNTED_ANSWER_BYTES = 16 << 10;
+
+  /** The reservation for the operations covers this. */
+  private static final long ANSWER_BYTES_PER_QUERY_BYTE = 8;
+
+  /** Each step costs a call to the shard. */
+  private static final int ANSWER_LIMIT_FACTOR = 8;
+
   /** For the queries that are no {@link Query}. */
   final FactQuery.Builder query = FactQuery.newBuilder();
 
@@ -40,7 +51,8 @@ final class ShardRound {
   private final PackedWriter locks = new PackedWriter(INITIAL_BYTES);
   private final PackedWriter encodedItems = new PackedWriter(INITIAL_BYTES);
   private final List<Query> items = new ArrayList<>(32);
-  private ByteString sizeLimitItem = ByteString.EMPTY;
+  private long answerLimitBytes;
+  private long maxAnswerBytes;
 
   ShardRound(ReadSet facts) {
     this.facts = facts;
@@ -102,16 +114,32 @@ final class ShardRound {
     return locks.build();
   }
 
-  /** A larger answer fails the round with {@code LIMIT_EXCEEDED}. */
-  void setMaxAnswerBytes(long byteCount) {
-    PackedWriter item = new PackedWriter(0);
-    QueryKind.SIZE_LIMIT.writeTo(item);
-    item.writeInt(Math.toIntExact(byteCount));
-    sizeLimitItem = item.build();
+  /**
+   * Limits the answer to a size that needs no reservation, and at most to {@code maxBytes}. A
+   * larger answer fails with {@code LIMIT_EXCEEDED}.
+   *
+   * @param shardCount of the round
+   */
+  void limitAnswer(int shardCount, long maxBytes) {
+    maxAnswerBytes = maxBytes;
+    long uncountedBytes =
+        Math.max(UNCOUNTED_ROUND_BYTES / shardCount, MIN_UNCOUNTED_ANSWER_BYTES)
+            + ANSWER_BYTES_PER_QUERY_BYTE * encodedItems.getSize();
+    answerLimitBytes = Math.min(uncountedBytes, maxBytes);
+  }
+
+  /** Returns by how much it has raised the limit, which is 0 once that is the maximum. */
+  long raiseAnswerLimit() {
+    long previousBytes = answerLimitBytes;
+    answerLimitBytes = Math.min(ANSWER_LIMIT_FACTOR * previousBytes, maxAnswerBytes);
+    return answerLimitBytes - previousBytes;
   }
 
   FactQuery buildQuery() {
-    return query.setItems(sizeLimitItem.concat(encodedItems.build())).build();
+    PackedWriter sizeLimitItem = new PackedWriter(8);
+    QueryKind.SIZE_LIMIT.writeTo(sizeLimitItem);
+    sizeLimitItem.writeInt(Math.toIntExact(answerLimitBytes));
+    return query.setItems(sizeLimitItem.build().concat(encodedItems.build())).build();
   }
 
   /** Adds the shard's answers to the attempt's facts. */

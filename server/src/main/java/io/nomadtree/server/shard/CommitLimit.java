@@ -40,6 +40,10 @@ public enum CommitLimit {
     this.maxSize = maxSize;
   }
 
+  public int getMaxSize() {
+    return maxSize;
+  }
+
   /** Throws {@code LIMIT_EXCEEDED} if {@code size} is past the limit. */
   public void checkSize(long size) {
     checkSize(size, maxSize);

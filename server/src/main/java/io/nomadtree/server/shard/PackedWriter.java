@@ -38,7 +38,7 @@ public final class PackedWriter {
     buffer = new byte[initialBytes];
   }
 
-  int getSize() {
+  public int getSize() {
     return position;
   }
 
