@@ -27,9 +27,11 @@ import io.nomadtree.server.proto.StoredRules;
 import io.nomadtree.server.proto.StoredTransaction;
 import io.nomadtree.server.proto.TransactionIdList;
 import io.nomadtree.server.proto.WriterQuery;
+import io.nomadtree.server.rpc.Futures;
 import io.nomadtree.server.rpc.ShardRouter;
 import io.nomadtree.server.rules.SourcePageCache;
 import io.nomadtree.server.rules.SourceReader;
+import io.nomadtree.server.runtime.Environment;
 import io.nomadtree.server.runtime.MemoryAccount;
 import io.nomadtree.server.runtime.MemoryBudget;
 import io.nomadtree.server.shard.ChunkCache;
@@ -46,6 +48,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -61,6 +64,10 @@ public final class InspectionService {
   private final Leadership leadership;
   private final ReadGate gate;
   private final MemoryBudget budget;
+
+  /** For histories and diffs. It leaves a thread of the bulk pool to the other reads. */
+  private final Executor comparisonPool;
+
   private final BooleanSupplier awaitsRestore;
   private final FeedReader feed;
   private final ConsumerRegistry consumers;
@@ -76,6 +83,7 @@ public final class InspectionService {
       VerdictFence fence,
       ShardRouter router,
       MemoryBudget budget,
+      Executor comparisonPool,
       RetryLinkMigration retryLinks,
       Notices notices,
       SourcePageCache sourcePages,
@@ -86,6 +94,7 @@ public final class InspectionService {
     this.leadership = leadership;
     this.gate = gate;
     this.budget = budget;
+    this.comparisonPool = comparisonPool;
     feed = new FeedReader(leadership, fence, budget, feedChunks);
     consumers = new ConsumerRegistry(leadership, gate);
     idempotencySecret = new IdempotencySecret(leadership);
@@ -138,7 +147,10 @@ public final class InspectionService {
       case HISTORY -> {
         HistoryQuery query = request.getHistory();
         yield readVersions(
-                query.getTo(), List.of(query.getNode()), reader -> reader.readHistory(query))
+                comparisonPool,
+                query.getTo(),
+                List.of(query.getNode()),
+                reader -> reader.readHistory(query))
             .thenComposeAsync(this::leaseNextPage, leadership.getExecutor())
             .thenApply(response::setNodeChanges);
       }
@@ -146,12 +158,16 @@ public final class InspectionService {
         ComparisonQuery query = request.getComparison();
         CompletableFuture<Void> leased = gate.requireLease(query.getFrom());
         yield readVersions(
-                query.getTo(), query.getNodesList(), reader -> reader.compareNodes(query))
+                comparisonPool,
+                query.getTo(),
+                query.getNodesList(),
+                reader -> reader.compareNodes(query))
             .thenCombine(leased, (changes, _) -> response.setNodeChanges(changes));
       }
       case WRITERS -> {
         WriterQuery query = request.getWriters();
         yield readVersions(
+                getBulkPool(),
                 query.getTo(),
                 query.getFactsList().stream().map(NodeFact::getNode).toList(),
                 versions ->
@@ -161,7 +177,10 @@ public final class InspectionService {
       case CHILDREN -> {
         ChildQuery query = request.getChildren();
         yield readVersions(
-                query.getTimestamp(), query.getParentsList(), reader -> reader.findChildren(query))
+                getBulkPool(),
+                query.getTimestamp(),
+                query.getParentsList(),
+                reader -> reader.findChildren(query))
             .thenApply(response::setChildren);
       }
       case TRANSACTION ->
@@ -279,13 +298,14 @@ public final class InspectionService {
   }
 
   private <T> CompletableFuture<T> readVersions(
-      long timestamp, List<ByteString> nodes, Function<VersionReader, T> read) {
+      Executor pool, long timestamp, List<ByteString> nodes, Function<VersionReader, T> read) {
     Set<Long> partitions = new HashSet<>();
     nodes.forEach(node -> partitions.add(NodeId.of(node).placementKey()));
     return gate.admit(timestamp, partitions.stream().mapToLong(Long::longValue).toArray())
         .thenCompose(
             _ ->
-                readOnBulkPool(
+                readOnPool(
+                    pool,
                     memory -> {
                       ShardState state = leadership.getState();
                       try (TreeReader reader = state.getTree().openReader()) {
@@ -301,20 +321,33 @@ public final class InspectionService {
         .confirm()
         .thenCompose(
             _ ->
-                readOnBulkPool(
+                readOnPool(
+                    getBulkPool(),
                     memory ->
                         read.apply(new TransactionStore(store, memory::reserveTemporary), memory)));
   }
 
-  private <T> CompletableFuture<T> readOnBulkPool(Function<MemoryAccount, T> read) {
-    return budget.supplyRestartable(leadership.getEnvironment().getBulkPool(), read);
+  /** Does not start or restart {@code read} once its call has timed out. */
+  private <T> CompletableFuture<T> readOnPool(Executor pool, Function<MemoryAccount, T> read) {
+    Environment environment = leadership.getEnvironment();
+    long deadlineMillis = environment.getMonotonicMillis() + ShardRouter.CALL_TIMEOUT_MILLIS;
+    return budget.supplyRestartable(
+        pool,
+        memory -> {
+          if (environment.getMonotonicMillis() >= deadlineMillis) {
+            throw Futures.createUnavailable("the read has waited past the timeout of its call");
+          }
+          return read.apply(memory);
+        });
+  }
+
+  private Executor getBulkPool() {
+    return leadership.getEnvironment().getBulkPool();
   }
 
   private <T> CompletableFuture<T> readLatest(Function<KeyValueStore, T> read) {
     return leadership
         .confirm()
-        .thenApplyAsync(
-            _ -> read.apply(leadership.getState().getStore()),
-            leadership.getEnvironment().getBulkPool());
+        .thenApplyAsync(_ -> read.apply(leadership.getState().getStore()), getBulkPool());
   }
 }

@@ -1,11 +1,14 @@
 package io.nomadtree.server.inspection;
 
 import io.nomadtree.core.NodeId;
+import io.nomadtree.core.Values;
 import io.nomadtree.protocol.Field;
 import io.nomadtree.protocol.Node;
+import io.nomadtree.protocol.Value;
 import io.nomadtree.server.proto.NodeChange;
 import io.nomadtree.server.runtime.MemoryAccount;
 import io.nomadtree.server.runtime.MemoryBudget;
+import io.nomadtree.server.tree.Cell;
 import io.nomadtree.server.tree.Header;
 import io.nomadtree.server.tree.NodeReader;
 import io.nomadtree.server.tree.TreeReader;
@@ -27,6 +30,9 @@ final class NodeComparer {
   /** The bytes that were read, divided by this, count toward the size of the page. */
   private static final int READ_BYTES_DIVISOR = 16;
 
+  /** The seeks for one written field count like this many bytes of a scan. */
+  private static final int FIELD_READ_BYTES = 1 << 10;
+
   private static final NodeReader.Part NOT_LIVE =
       new NodeReader.Part(Node.getDefaultInstance(), "");
 
@@ -35,6 +41,7 @@ final class NodeComparer {
   private final boolean includesUnchangedFields;
   private long readBytes;
   private long resultBytes;
+  private boolean isNodeLarge;
 
   /** The size of a part is known once it is read, so {@code memory} can be one part behind. */
   NodeComparer(TreeReader reader, MemoryAccount memory, boolean includesUnchangedFields) {
@@ -59,6 +66,80 @@ final class NodeComparer {
           readPart(node, to, change.getLastField()));
     } while (!change.getLastField().isEmpty() && resultBytes < maxResultBytes);
     return change;
+  }
+
+  /**
+   * As {@link #compareNode}, for the commit at {@code timestamp}, which wrote {@code fields}. Of a
+   * large node that lives through the commit, it reads only those. Every call has the same node.
+   */
+  NodeChange.Builder compareVersion(
+      NodeId node, long timestamp, List<String> fields, String afterField) {
+    Header before = reader.getLiveHeader(node, timestamp - 1);
+    Header after = reader.getLiveHeader(node, timestamp);
+    if (before == null || after == null || !before.creator().equals(after.creator())) {
+      return compareNode(node, timestamp - 1, timestamp, afterField);
+    }
+    if (!isNodeLarge) {
+      NodeReader.Part part =
+          reader.getNodes().readPart(node, after, timestamp, afterField, MAX_WHOLE_CHANGE_BYTES);
+      if (part.lastField().isEmpty() && part.node().getSerializedSize() <= MAX_WHOLE_CHANGE_BYTES) {
+        NodeReader.Part previous = readPart(node, timestamp - 1, afterField);
+        if (previous.lastField().isEmpty()) {
+          NodeChange.Builder change = NodeChange.newBuilder();
+          addParts(change, previous, part);
+          return change;
+        }
+      }
+      isNodeLarge = true;
+    }
+    NodeChange.Builder change =
+        NodeChange.newBuilder()
+            .setBefore(TreeReader.createStub(node, before))
+            .setAfter(TreeReader.createStub(node, after))
+            .setOmitsUnchangedFields(true);
+    addWrittenFields(change, node, timestamp, fields, afterField);
+    return change;
+  }
+
+  private void addWrittenFields(
+      NodeChange.Builder change,
+      NodeId node,
+      long timestamp,
+      List<String> fields,
+      String afterField) {
+    long maxResultBytes = resultBytes + MAX_CHANGE_BYTES;
+    String lastField = afterField;
+    for (String name : fields.stream().sorted(NodeReader.FIELD_ORDER).toList()) {
+      if (!NodeReader.isInPart(name, afterField, "")) {
+        continue;
+      }
+      if (resultBytes >= maxResultBytes) {
+        change.setLastField(lastField);
+        return;
+      }
+      Cell cell = new Cell(node, name);
+      Value before = reader.readValue(cell, timestamp - 1);
+      Value after = reader.readValue(cell, timestamp);
+      readBytes += FIELD_READ_BYTES + before.getSerializedSize() + after.getSerializedSize();
+      if (!before.equals(after)) {
+        addField(change.getBeforeBuilder(), name, before);
+        addField(change.getAfterBuilder(), name, after);
+      }
+      lastField = name;
+    }
+  }
+
+  private void addField(Node.Builder node, String name, Value value) {
+    if (!Values.isAbsent(value)) {
+      Field field = Field.newBuilder().setName(name).setValue(value).build();
+      countResultBytes(field.getSerializedSize());
+      node.addFields(field);
+    }
+  }
+
+  private void countResultBytes(int byteCount) {
+    resultBytes += byteCount;
+    memory.addBytes(MemoryBudget.estimateParsedBytes(byteCount));
   }
 
   private NodeReader.Part readPart(NodeId node, long timestamp, String afterField) {
@@ -109,8 +190,7 @@ final class NodeComparer {
               .toList();
       selected = node.toBuilder().clearFields().addAllFields(fields).build();
     }
-    resultBytes += selected.getSerializedSize();
-    memory.addBytes(MemoryBudget.estimateParsedBytes(selected.getSerializedSize()));
+    countResultBytes(selected.getSerializedSize());
     return selected;
   }
 }

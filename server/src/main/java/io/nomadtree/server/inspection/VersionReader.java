@@ -10,26 +10,16 @@ import io.nomadtree.server.proto.ComparisonQuery;
 import io.nomadtree.server.proto.HistoryQuery;
 import io.nomadtree.server.proto.NodeChange;
 import io.nomadtree.server.proto.NodeChanges;
-import io.nomadtree.server.proto.StoredFieldVersion;
-import io.nomadtree.server.proto.StoredWriter;
 import io.nomadtree.server.runtime.MemoryAccount;
 import io.nomadtree.server.shard.ShardState;
-import io.nomadtree.server.storage.Messages;
 import io.nomadtree.server.tree.Cell;
 import io.nomadtree.server.tree.Edge;
-import io.nomadtree.server.tree.Header;
 import io.nomadtree.server.tree.TreeReader;
-import io.nomadtree.server.tree.Writer;
-import java.util.ArrayDeque;
 import java.util.Comparator;
-import java.util.Deque;
 import java.util.List;
 import java.util.NavigableSet;
-import java.util.Objects;
-import java.util.PriorityQueue;
 import java.util.TreeSet;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the versions of nodes on one shard, at timestamps that the read gate has admitted. For one
@@ -37,41 +27,6 @@ import org.jspecify.annotations.Nullable;
  */
 record VersionReader(ShardState state, TreeReader reader, MemoryAccount memory) {
   private static final int MAX_REFERENCE_SOURCE_COUNT = 10_000;
-
-  /** A write to the node's existence and position, which has a {@code writer}, or to a field. */
-  private record Write(long timestamp, @Nullable Writer writer, @Nullable FieldWriters field) {}
-
-  /** Reads the writers of one field backward in time, in growing batches. */
-  private static final class FieldWriters {
-    private static final int MAX_BATCH_SIZE = 256;
-
-    private final TreeReader reader;
-    private final Cell cell;
-    private final Deque<StoredWriter> batch = new ArrayDeque<>(1);
-    private int batchSize = 1;
-
-    FieldWriters(TreeReader reader, Cell cell) {
-      this.reader = reader;
-      this.cell = cell;
-    }
-
-    /** Returns the last writer up to {@code timestamp}, which must not exceed the previous one. */
-    @Nullable StoredWriter findWriter(long timestamp) {
-      while (!batch.isEmpty() && batch.getFirst().getTimestamp() > timestamp) {
-        batch.removeFirst();
-      }
-      if (batch.isEmpty()) {
-        reader.forEachVersion(
-            cell,
-            timestamp,
-            batchSize,
-            0,
-            stored -> batch.add(Messages.parse(StoredFieldVersion.parser(), stored).getWriter()));
-        batchSize = Math.min(2 * batchSize, MAX_BATCH_SIZE);
-      }
-      return batch.peekFirst();
-    }
-  }
 
   /** Edges are never pruned, so this also works below the horizon. */
   ChildList findChildren(ChildQuery query) {
@@ -179,67 +134,31 @@ record VersionReader(ShardState state, TreeReader reader, MemoryAccount memory) 
 
   private NodeChanges readVersions(HistoryQuery query) {
     NodeId node = NodeId.of(query.getNode());
-    NodeChanges.Builder result =
-        NodeChanges.newBuilder().setHorizon(state.getCounters().getHorizon());
-    PriorityQueue<Write> writes = listLatestWrites(node, query.getTo());
+    long horizon = state.getCounters().getHorizon();
+    NodeChanges.Builder result = NodeChanges.newBuilder().setHorizon(horizon);
+    WriteQueue writes = new WriteQueue(reader, memory, query);
     NodeComparer comparer = new NodeComparer(reader, memory, /* includesUnchangedFields= */ false);
-    long lastTimestamp = query.getTo() + 1;
-    while (!writes.isEmpty() && writes.peek().timestamp > result.getHorizon()) {
-      Write write = writes.remove();
-      long timestamp = write.timestamp;
-      if (timestamp < lastTimestamp) {
-        if (result.getChangesCount() == query.getMaxCount() || comparer.isPageFull()) {
-          return result.setHasMore(true).build();
-        }
-        NodeChange.Builder change =
-            comparer.compareNode(
-                node,
-                timestamp - 1,
-                timestamp,
-                timestamp == query.getTo() ? query.getAfterField() : "");
-        StoredWriter writer =
-            write.field != null
-                ? write.field.findWriter(timestamp)
-                : Objects.requireNonNull(write.writer).toStored();
-        if (writer == null) {
-          // The version has been pruned meanwhile.
-          break;
-        }
-        result.addChanges(change.setWriter(writer)).setHasMore(!change.getLastField().isEmpty());
-        lastTimestamp = timestamp;
+    for (long timestamp; (timestamp = writes.getNextTimestamp()) > horizon; ) {
+      if (result.getChangesCount() == query.getMaxCount()
+          || comparer.isPageFull()
+          || !writes.isNextComplete()) {
+        return result.setHasMore(true).build();
       }
-      StoredWriter previous = write.field == null ? null : write.field.findWriter(timestamp - 1);
-      if (previous != null) {
-        writes.add(new Write(previous.getTimestamp(), null, write.field));
+      WriteQueue.Version version = writes.removeNext();
+      if (version == null) {
+        // The version has been pruned meanwhile.
+        break;
       }
+      NodeChange.Builder change =
+          comparer.compareVersion(
+              node,
+              timestamp,
+              version.fields(),
+              timestamp == query.getTo() ? query.getAfterField() : "");
+      result
+          .addChanges(change.setWriter(version.writer()))
+          .setHasMore(!change.getLastField().isEmpty());
     }
     return result.build();
-  }
-
-  /** Returns all structural writes, and each field's last one up to {@code to}, newest first. */
-  private PriorityQueue<Write> listLatestWrites(NodeId node, long to) {
-    PriorityQueue<Write> writes =
-        new PriorityQueue<>(Comparator.comparingLong(write -> -write.timestamp));
-    List<Header> headers = reader.getHistory(node).headers();
-    for (Header header : headers) {
-      writes.add(new Write(header.writer().timestamp(), header.writer(), null));
-      // The delete of an ancestor leaves no tombstone on this node.
-      Header end = header.isCreation() ? reader.findEndOfInterval(node, header) : null;
-      if (end != null) {
-        writes.add(new Write(end.writer().timestamp(), end.writer(), null));
-      }
-    }
-    if (!headers.isEmpty()) {
-      reader
-          .getNodes()
-          .forEachLastWrite(
-              node,
-              headers.getFirst(),
-              to,
-              (field, timestamp) ->
-                  writes.add(
-                      new Write(timestamp, null, new FieldWriters(reader, new Cell(node, field)))));
-    }
-    return writes;
   }
 }

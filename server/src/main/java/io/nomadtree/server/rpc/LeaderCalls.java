@@ -34,7 +34,6 @@ final class LeaderCalls {
   private static final long QUERY_TIMEOUT_MILLIS = 500;
 
   private static final long FIRST_RESEND_MILLIS = 1000;
-  private static final long CALL_TIMEOUT_MILLIS = 60_000;
 
   /** Calls fail once no leader of their shard has answered for this long. */
   private static final long UNREACHABLE_MILLIS = 2500;
@@ -321,7 +320,7 @@ final class LeaderCalls {
     boolean isUnreachable =
         call.route.silentSinceMillis <= nowMillis - UNREACHABLE_MILLIS
             && ageMillis >= MIN_CALL_MILLIS;
-    if (!isUnreachable && ageMillis < CALL_TIMEOUT_MILLIS) {
+    if (!isUnreachable && ageMillis < ShardRouter.CALL_TIMEOUT_MILLIS) {
       return false;
     }
     String message =

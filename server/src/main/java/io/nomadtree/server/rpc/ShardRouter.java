@@ -26,6 +26,12 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ShardRouter {
   /** After a split, a request waits this long at a time for this node to receive the new map. */
+  /** After this, nobody awaits the response to a call. */
+  public static final long CALL_TIMEOUT_MILLIS = 60_000;
+
+  /** Of the copies of one request to all shards that are in flight together. */
+  private static final int MAX_BROADCAST_BYTES = 16 << 20;
+
   private static final long REROUTE_DELAY_MILLIS = 50;
 
   private static final int MAX_REROUTE_COUNT = 50;
@@ -170,7 +176,25 @@ public final class ShardRouter {
    * once: after a split, all shards are called again.
    */
   public CompletableFuture<List<ShardResponse>> callAll(ShardRequest.Builder request) {
-    return route(map -> Futures.collect(callEach(map.shards(), _ -> request)));
+    int groupSize = Math.max(1, MAX_BROADCAST_BYTES / (1 + request.build().getSerializedSize()));
+    return route(map -> Futures.collect(callInGroups(map.shards(), request, groupSize)));
+  }
+
+  /** Calls each group of {@code groupSize} shards once the previous one has answered or failed. */
+  private List<CompletableFuture<ShardResponse>> callInGroups(
+      List<ShardMap.Shard> shards, ShardRequest.Builder request, int groupSize) {
+    List<CompletableFuture<ShardResponse>> responses = new ArrayList<>();
+    CompletableFuture<?> previous = CompletableFuture.completedFuture(null);
+    for (int start = 0; start < shards.size(); start += groupSize) {
+      List<ShardMap.Shard> group =
+          shards.subList(start, Math.min(shards.size(), start + groupSize));
+      CompletableFuture<List<CompletableFuture<ShardResponse>>> sent =
+          previous.handle((_, _) -> callEach(group, _ -> request));
+      IntStream.range(0, group.size())
+          .forEach(index -> responses.add(sent.thenCompose(replies -> replies.get(index))));
+      previous = sent.thenCompose(Futures::collect);
+    }
+    return responses;
   }
 
   /**

@@ -57,6 +57,7 @@ import io.nomadtree.server.rpc.ShardRouter;
 import io.nomadtree.server.rules.SourceCache;
 import io.nomadtree.server.rules.SourcePreloader;
 import io.nomadtree.server.runtime.Environment;
+import io.nomadtree.server.runtime.LimitedExecutor;
 import io.nomadtree.server.runtime.MemoryBudget;
 import io.nomadtree.server.runtime.NodeMemory;
 import io.nomadtree.server.runtime.TaskKind;
@@ -166,6 +167,7 @@ public final class NodeCore implements NodeService {
             listeners,
             new EvaluationMemory(memory, settings.evaluationBytes()),
             new MemoryBudget(memory, TaskKind.SHARD_READS, settings.evaluationBytes() / 2),
+            new LimitedExecutor(environment.getBulkPool(), environment.getBulkThreadCount() - 1),
             new MemoryBudget(memory, TaskKind.ARCHIVE_UPLOADS, settings.evaluationBytes() / 2),
             steps,
             new ScanPool(environment.getBulkPool(), environment.getBulkThreadCount()),

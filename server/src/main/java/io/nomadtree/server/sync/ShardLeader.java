@@ -61,6 +61,7 @@ import io.nomadtree.server.time.ClusterTime;
 import io.nomadtree.server.tree.PendingIndexException;
 import io.nomadtree.server.tree.TreeCaches;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 
 /** The services of a shard for one term of leadership. Confined to the shard's scheduler. */
 final class ShardLeader {
@@ -82,6 +83,7 @@ final class ShardLeader {
       DecisionListeners listeners,
       EvaluationMemory evaluationMemory,
       MemoryBudget readMemory,
+      Executor comparisonPool,
       MemoryBudget archiveMemory,
       StepCache stepCache,
       ScanPool scanPool,
@@ -161,6 +163,7 @@ final class ShardLeader {
             fence,
             router,
             readMemory,
+            shared.comparisonPool,
             retryLinks,
             shared.notices,
             shared.sources.getPages(),

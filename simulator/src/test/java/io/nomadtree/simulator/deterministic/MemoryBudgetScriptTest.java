@@ -19,6 +19,7 @@ import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.TransactionRecord;
 import io.nomadtree.server.download.ReadServices;
 import io.nomadtree.server.proto.FindDetail;
+import io.nomadtree.server.proto.InspectionRequest;
 import io.nomadtree.server.proto.RpcMessage;
 import io.nomadtree.server.proto.ShardRequest;
 import io.nomadtree.server.proto.ShardResponse;
@@ -32,7 +33,9 @@ import io.nomadtree.server.simulation.Simulation;
 import io.nomadtree.server.sync.SyncInput;
 import java.util.ArrayList;
 import java.util.Base64;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntSupplier;
 import java.util.stream.Stream;
@@ -205,6 +208,32 @@ class MemoryBudgetScriptTest {
             });
 
     assertThat(messages).noneMatch(message -> message.getRequest().hasFind());
+  }
+
+  @Test
+  void largeRequestToAllShardsHasFewCopiesInFlight() {
+    uploadTexts(0);
+    ShardRequest.Builder request =
+        ShardRequest.newBuilder()
+            .setInspection(
+                InspectionRequest.newBuilder()
+                    .setSubject("s".repeat(3 << 20))
+                    .setRevocations(true));
+    Set<Long> pendingCallIds = new HashSet<>();
+    int peakCount = 0;
+
+    for (RpcMessage message :
+        recordCalls(
+            () -> cluster.call((node, _) -> node.getReadServices().router().callAll(request)))) {
+      if (message.getRequest().getSerializedSize() > 3 << 20) {
+        pendingCallIds.add(message.getCallId());
+      } else if (message.hasResponse()) {
+        pendingCallIds.remove(message.getCallId());
+      }
+      peakCount = Math.max(peakCount, pendingCallIds.size());
+    }
+
+    assertThat(peakCount).isBetween(1, 5);
   }
 
   @Test
