@@ -68,8 +68,8 @@ final class Admission {
   private final AtomicInteger streamCount = new AtomicInteger();
   private final AtomicLong totalReservedBytes = new AtomicLong();
   private final AtomicLong totalDownloadBytes = new AtomicLong();
-  private final AtomicLong totalReplyBytes = new AtomicLong();
-  private final AtomicLong totalAttachmentBytes = new AtomicLong();
+  private final TransferBudget replyBudget;
+  private final TransferBudget attachmentUploadBudget;
   private final ReplyBuffers replyBuffers;
   private final AttachmentBuffers attachmentBuffers;
   private final Map<String, SubjectQuota> quotasBySubject = new HashMap<>();
@@ -103,6 +103,9 @@ final class Admission {
     long minStalledMillis = limits.stallTimeoutMillis() / EVICTION_TIMEOUT_DIVISOR;
     replyBuffers = new ReplyBuffers(minStalledMillis);
     attachmentBuffers = new AttachmentBuffers(capacityBytes / 4, minStalledMillis);
+    replyBudget = new TransferBudget(capacityBytes / 8 * 3, minStalledMillis, monotonicMillis);
+    attachmentUploadBudget =
+        new TransferBudget(capacityBytes / 16, minStalledMillis, monotonicMillis);
   }
 
   /** Sets the number of connections of which streams and queued syncs can take a share. */
@@ -140,7 +143,7 @@ final class Admission {
   /** Returns a ticket, which the caller must release. */
   Ticket admitRequest(Principal principal) {
     if (principal.isAdministrator()) {
-      return new Ticket(null);
+      return new Ticket(principal.subject(), null);
     }
     long nowMillis = monotonicMillis.getAsLong();
     synchronized (quotasBySubject) {
@@ -149,7 +152,7 @@ final class Admission {
               principal.subject(),
               subject -> new SubjectQuota(subject, limits, () -> isQuiet, nowMillis));
       isQuiet = quotasBySubject.size() <= MAX_QUIET_SUBJECT_COUNT;
-      return new Ticket(quota.admitRequest(nowMillis));
+      return new Ticket(principal.subject(), quota.admitRequest(nowMillis));
     }
   }
 
@@ -197,19 +200,23 @@ final class Admission {
 
   /** The resources of one request. The request's stages use it one after the other. */
   final class Ticket {
+    private final String subject;
     private final SubjectQuota.@Nullable Request quota;
     private long costBytes;
     private long reservedBytes;
     private long downloadBytes;
     private long replyBytes;
     private long bufferBytes;
-    private long attachmentBytes;
+    private long backlogBytes;
     private boolean isStream;
     private long queuedBytes;
     private ReplyBuffers.@Nullable Reader reader;
     private AttachmentBuffers.@Nullable Buffer attachmentBuffer;
+    private TransferBudget.@Nullable Charge attachmentCharge;
+    private TransferBudget.@Nullable Charge replyCharge;
 
-    private Ticket(SubjectQuota.@Nullable Request quota) {
+    private Ticket(String subject, SubjectQuota.@Nullable Request quota) {
+      this.subject = subject;
       this.quota = quota;
     }
 
@@ -222,7 +229,7 @@ final class Admission {
      * Lets other requests evict this one's buffer if {@code connection} stalls, unless its client
      * was evicted recently. {@code clientId} is the same in each attempt of that client.
      */
-    void allowEviction(ReplyBuffers.Reader connection, String subject, long clientId) {
+    void allowEviction(ReplyBuffers.Reader connection, long clientId) {
       ClientKey client = new ClientKey(subject, clientId);
       if (evictedClients.contains(client)) {
         return;
@@ -244,25 +251,36 @@ final class Admission {
 
     /**
      * Admits the upload of an attachment before its body is read, unless it could delay a sync. The
-     * bodies can have a sixteenth of the memory, and their copies take up to four times that.
+     * bodies can have a sixteenth of the memory, and their copies take up to four times that. A
+     * slow body has no copies yet, and counts half.
      */
-    void beginAttachmentUpload(long bodyBytes) {
+    void beginAttachmentUpload(long bodyBytes, Runnable disconnector) {
       if (!workQueue.hasFreePermit() || workQueue.getWaiterCount() > 0) {
         throw new QueueFullException(
             "syncs are waiting, and they go first", SYNC_BACKLOG_DELAY_SECONDS);
       }
-      attachmentBytes = bodyBytes;
-      if (totalAttachmentBytes.getAndAdd(bodyBytes) >= capacityBytes / 16) {
+      TransferBudget.Charge charge = attachmentUploadBudget.new Charge(subject);
+      if (!charge.tryGrow(bodyBytes, /* minFreeBytes= */ 1)) {
         throw new QueueFullException(
             "the node is receiving other attachments", ATTACHMENT_BACKLOG_DELAY_SECONDS);
+      }
+      charge.beginTransfer(bodyBytes / 2, quota == null ? null : disconnector);
+      attachmentCharge = charge;
+    }
+
+    /** Call it once the request's body, of {@code bodyBytes}, has arrived. */
+    void endBody(long bodyBytes) {
+      if (attachmentCharge != null) {
+        attachmentCharge.endTransfer();
+        attachmentCharge.setSize(bodyBytes);
       }
     }
 
     /**
-     * Makes the request's buffer count toward the attachments' memory and the share of {@code
-     * subject} in it. Call it after {@link #allowEviction}.
+     * Makes the request's buffer count toward the attachments' memory and the share of its subject
+     * in it. Call it after {@link #allowEviction}.
      */
-    void beginAttachmentDownload(String subject, Runnable disconnector) {
+    void beginAttachmentDownload(Runnable disconnector) {
       attachmentBuffer = attachmentBuffers.new Buffer(subject, quota == null, disconnector, reader);
     }
 
@@ -308,14 +326,44 @@ final class Admission {
       if (addedBytes <= 0) {
         return;
       }
-      replyBytes += addedBytes;
-      if (totalReplyBytes.addAndGet(addedBytes) > capacityBytes / 8 * 3) {
+      if (replyCharge == null) {
+        replyCharge = replyBudget.new Charge(subject);
+      }
+      if (!replyCharge.tryGrow(addedBytes, addedBytes)) {
         throw new NomadtreeException(
             ErrorCode.OVERLOADED,
             "back-office replies hold three eighths of the node's %d MB for requests in progress"
                 .formatted(capacityBytes >> 20));
       }
+      replyBytes += addedBytes;
       reserveMemory(addedBytes);
+    }
+
+    /** Call it before the first byte of a back-office reply is written. */
+    void beginReplyTransfer(Runnable disconnector) {
+      if (replyCharge != null) {
+        replyCharge.beginTransfer(Long.MAX_VALUE, quota == null ? null : disconnector);
+      }
+    }
+
+    /**
+     * Sets the size of the reply's text that is serialized ahead of its reader. Returns false if
+     * that exceeds half of the reply's reservation, and the caller then waits for the reader.
+     */
+    boolean setReplyBacklog(long byteCount) {
+      memory.addBytes(byteCount - backlogBytes);
+      backlogBytes = byteCount;
+      return byteCount <= replyBytes / 2;
+    }
+
+    /** Frees the reservation of a serialized reply, but for {@code textBytes} of unsent text. */
+    void shrinkReply(long textBytes) {
+      setReplyBacklog(0);
+      if (replyCharge != null && textBytes < replyBytes) {
+        replyCharge.setSize(textBytes);
+        setReservedBytes(reservedBytes - replyBytes + textBytes);
+        replyBytes = textBytes;
+      }
     }
 
     /** Frees all memory but {@code bodyBytes}, or rejects a sync that has joined a full queue. */
@@ -409,10 +457,13 @@ final class Admission {
       tryResizeAttachmentBuffer(0);
       setReservedBytes(0);
       totalDownloadBytes.addAndGet(-downloadBytes);
-      totalReplyBytes.addAndGet(-replyBytes);
+      setReplyBacklog(0);
+      if (replyCharge != null) {
+        replyCharge.close();
+      }
       totalQueuedBytes.addAndGet(-queuedBytes);
-      if (attachmentBytes > 0) {
-        totalAttachmentBytes.addAndGet(-attachmentBytes);
+      if (attachmentCharge != null) {
+        attachmentCharge.close();
       }
       endWork();
       if (quota != null) {

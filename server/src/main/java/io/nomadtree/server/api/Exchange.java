@@ -115,13 +115,12 @@ final class Exchange {
   private void beginReply(Upload upload, long clientId) {
     allowEviction(upload, clientId);
     if (ATTACHMENT_DOWNLOAD_PATHS.contains(call.getPath())) {
-      upload.ticket.beginAttachmentDownload(
-          upload.principal.subject(), call.getConnection()::abortConnection);
+      upload.ticket.beginAttachmentDownload(call.getConnection()::abortConnection);
     }
   }
 
   private void allowEviction(Upload upload, long clientId) {
-    upload.ticket.allowEviction(call.getConnection(), upload.principal.subject(), clientId);
+    upload.ticket.allowEviction(call.getConnection(), clientId);
   }
 
   /** Returns {@code reply}, or throws if there is no room for {@code byteCount} bytes. */
@@ -214,7 +213,8 @@ final class Exchange {
         endpoint
             .handler()
             .handle(upload.principal, arguments, upload.ticket::reserveReplyMemory, cancellation);
-    JsonReplyStream stream = new JsonReplyStream(writer);
+    upload.ticket.beginReplyTransfer(call.getConnection()::abortConnection);
+    JsonReplyStream stream = new JsonReplyStream(writer, upload.ticket);
     return streamReply(() -> stream.writeReply(reply), stream::isStarted);
   }
 
@@ -329,12 +329,17 @@ final class Exchange {
     ticket = admitted;
     resources.connections.beginRequest(call.getConnection().getChannel());
     if (isAttachmentUpload()) {
-      admitted.beginAttachmentUpload(BodyReader.getMaxSize(call));
+      admitted.beginAttachmentUpload(
+          BodyReader.getMaxSize(call), call.getConnection()::abortConnection);
     }
     RequestDecoder decoder = decoderSupplier.get();
     return continueOnEventLoop(admitted.getStart())
         .thenCompose(_ -> BodyReader.readBody(call, admitted::reserveMemory))
-        .thenApply(body -> new Upload(principal, admitted, decoder, body));
+        .thenApply(
+            body -> {
+              admitted.endBody(body.length);
+              return new Upload(principal, admitted, decoder, body);
+            });
   }
 
   private boolean isAttachmentUpload() {

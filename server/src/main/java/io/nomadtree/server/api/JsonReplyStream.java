@@ -9,17 +9,26 @@ import java.io.UncheckedIOException;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Serializes a JSON reply in parts, and blocks while the client does not read, so the text of a
- * reply is never in memory as a whole. For one virtual thread.
+ * Serializes a JSON reply in parts. It runs ahead of a slow client as far as the ticket allows, and
+ * then blocks. A reply's objects are usually far larger than its text, and are garbage once that is
+ * complete. For one virtual thread.
  */
 final class JsonReplyStream extends OutputStream implements Json.SharingOutput {
   private static final int PART_BYTES = 256 << 10;
 
   private final ReplyWriter writer;
   private final ByteString.Output part = ByteString.newOutput();
+  private final Admission.Ticket ticket;
+  private CompletableFuture<Void> lastWrite = CompletableFuture.completedFuture(null);
+  private int lastWriteBytes;
+
+  /** The text that waits for {@link #lastWrite}. */
+  private ByteString backlog = ByteString.EMPTY;
+
   private boolean isStarted;
 
-  JsonReplyStream(ReplyWriter writer) {
+  JsonReplyStream(ReplyWriter writer, Admission.Ticket ticket) {
+    this.ticket = ticket;
     this.writer = writer;
   }
 
@@ -31,7 +40,9 @@ final class JsonReplyStream extends OutputStream implements Json.SharingOutput {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    return writer.writeLastPart(part.toByteString());
+    ByteString lastPart = backlog.concat(part.toByteString());
+    ticket.shrinkReply((long) lastWriteBytes + lastPart.size());
+    return writer.writeLastPart(lastPart);
   }
 
   /** Returns whether a part has been sent, after which the status cannot change. */
@@ -63,7 +74,23 @@ final class JsonReplyStream extends OutputStream implements Json.SharingOutput {
 
   private void sendPart(ByteString suffix) {
     isStarted = true;
-    writer.writePart(part.toByteString().concat(suffix)).join();
+    backlog = backlog.concat(part.toByteString()).concat(suffix);
     part.reset();
+    if (lastWrite.isDone()) {
+      writeBacklog();
+    }
+    while (lastWriteBytes > 0 && !ticket.setReplyBacklog((long) lastWriteBytes + backlog.size())) {
+      writeBacklog();
+    }
+  }
+
+  /** Waits for the previous write, and throws if the connection has closed. */
+  private void writeBacklog() {
+    lastWrite.join();
+    lastWriteBytes = backlog.size();
+    if (!backlog.isEmpty()) {
+      lastWrite = writer.writePart(backlog);
+      backlog = ByteString.EMPTY;
+    }
   }
 }

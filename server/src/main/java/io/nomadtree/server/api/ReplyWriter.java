@@ -10,8 +10,9 @@ import org.jspecify.annotations.Nullable;
  * one system call. A large part stays on the heap, where devices can share it, and reaches the
  * socket buffers in slices.
  *
- * <p>Any thread can write, one call after the other's future. The futures fail with {@code
- * UNAVAILABLE} once the connection is closed, and can complete on the event loop.
+ * <p>Any thread can write, one call after the other's future. Only the last part need not wait. The
+ * futures fail with {@code UNAVAILABLE} once the connection is closed, and can complete on the
+ * event loop.
  */
 final class ReplyWriter {
   private static final int SLICE_BYTES = 32 << 10;

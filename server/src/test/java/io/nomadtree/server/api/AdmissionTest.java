@@ -147,12 +147,11 @@ class AdmissionTest {
             isAborted.set(true);
           }
         },
-        REP.subject(),
         1);
-    stalled.beginAttachmentDownload(REP.subject(), () -> {});
+    stalled.beginAttachmentDownload(() -> {});
     assertThat(stalled.tryReserveBuffer(4 << 20, 0)).isTrue();
     Ticket other = admission.admitRequest(OTHER);
-    other.beginAttachmentDownload(OTHER.subject(), () -> {});
+    other.beginAttachmentDownload(() -> {});
     assertThat(other.tryReserveBuffer(1 << 20, 0)).isFalse();
 
     nowMillis += 5000;
@@ -168,7 +167,6 @@ class AdmissionTest {
       Ticket ticket =
           admission.admitRequest(new Principal(subject, false, List.of(), List.of(), List.of()));
       ticket.beginAttachmentDownload(
-          subject,
           () -> {
             disconnectedTickets.add(ticket);
             ticket.release();
@@ -184,18 +182,78 @@ class AdmissionTest {
   @Test
   void attachmentsLeaveTheMemoryAndThePermitsToSyncs() {
     Ticket first = admission.admitRequest(ADMINISTRATOR);
-    first.beginAttachmentUpload(1 << 20);
+    first.beginAttachmentUpload(1 << 20, () -> {});
     Ticket rejected = admission.admitRequest(REP);
-    assertThatThrownBy(() -> rejected.beginAttachmentUpload(1 << 20))
+    assertThatThrownBy(() -> rejected.beginAttachmentUpload(1 << 20, () -> {}))
         .hasMessageContaining("other attachments");
     rejected.release();
     first.release();
-    admission.admitRequest(REP).beginAttachmentUpload(1000);
+    admission.admitRequest(REP).beginAttachmentUpload(1000, () -> {});
 
     admission.getWorkQueue().requestPermit(SyncClass.PAGE);
 
-    assertThatThrownBy(() -> admission.admitRequest(REP).beginAttachmentUpload(1000))
+    assertThatThrownBy(() -> admission.admitRequest(REP).beginAttachmentUpload(1000, () -> {}))
         .hasMessageContaining("syncs are waiting");
+  }
+
+  @Test
+  void slowAttachmentUploadsCountHalfAndThenYieldNewestFirst() {
+    Admission large =
+        new Admission(ApiLimits.createDefault(), NodeMemory.createUnlimited(), () -> nowMillis);
+    List<Ticket> uploads = new ArrayList<>();
+    for (int index = 0; index < 17; index++) {
+      assertThat(disconnectedTickets).isEmpty();
+      Ticket upload = large.admitRequest(createRep("rep-" + index));
+      upload.beginAttachmentUpload(4 << 20, () -> disconnectedTickets.add(upload));
+      uploads.add(upload);
+      nowMillis += 5000;
+    }
+
+    assertThat(disconnectedTickets).containsExactly(uploads.get(15));
+  }
+
+  @Test
+  void slowReadersOfRepliesYieldAllButAThird() {
+    List<Ticket> readers = new ArrayList<>();
+    for (Principal principal : List.of(REP, REP, REP, OTHER, createRep("c"), createRep("d"))) {
+      Ticket reader = admission.admitRequest(principal);
+      reader.reserveReplyMemory(1 << 20);
+      reader.beginReplyTransfer(() -> disconnectedTickets.add(reader));
+      readers.add(reader);
+    }
+    Ticket office = admission.admitRequest(ADMINISTRATOR);
+    assertThatThrownBy(() -> office.reserveReplyMemory(1000)).hasMessageContaining("replies hold");
+
+    nowMillis += 5000;
+    office.reserveReplyMemory(Long.MAX_VALUE);
+
+    assertThat(disconnectedTickets)
+        .containsExactly(readers.get(2), readers.get(1), readers.get(5), readers.get(4));
+    assertThatThrownBy(() -> admission.admitRequest(ADMINISTRATOR).reserveReplyMemory(1000))
+        .hasMessageContaining("replies hold");
+  }
+
+  @Test
+  void serializedReplyHoldsOnlyItsText() {
+    NodeMemory memory = NodeMemory.createUnlimited();
+    Admission large = new Admission(ApiLimits.createDefault(), memory, () -> nowMillis);
+    Ticket reader = large.admitRequest(REP);
+    reader.reserveReplyMemory(100 << 20);
+    assertThat(reader.setReplyBacklog(51 << 20)).isFalse();
+    assertThat(reader.setReplyBacklog(5 << 20)).isTrue();
+
+    reader.shrinkReply(5 << 20);
+
+    assertThat(memory.getChargedBytes()).isEqualTo(5 << 20);
+    Ticket office = large.admitRequest(ADMINISTRATOR);
+    office.reserveReplyMemory(Long.MAX_VALUE);
+    office.release();
+    reader.release();
+    assertThat(memory.getChargedBytes()).isZero();
+  }
+
+  private static Principal createRep(String subject) {
+    return new Principal(subject, false, List.of(), List.of(), List.of());
   }
 
   @Test
