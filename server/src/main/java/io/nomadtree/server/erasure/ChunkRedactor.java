@@ -25,29 +25,41 @@ import io.nomadtree.server.shard.TransactionHeads;
 import io.nomadtree.server.shard.TransactionStore;
 import io.nomadtree.server.storage.KeyValueStore;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** Redacts the stored transactions of one {@link SweepJob}. For one thread at a time. */
 final class ChunkRedactor {
   private static final int MAX_KEPT_COUNT = 1000;
 
+  /** A sorted array, because every leader on a node holds the keys of the whole erasure. */
+  private static final class LongSet {
+    private final long[] sortedValues;
+
+    LongSet(LongStream values) {
+      sortedValues = values.sorted().distinct().toArray();
+    }
+
+    boolean contains(long value) {
+      return Arrays.binarySearch(sortedValues, value) >= 0;
+    }
+  }
+
   /** An erasure, with the nonces that have inserted its nodes if it erases them whole. */
-  private record Target(
-      Redaction redaction, Set<Long> insertingNonces, SweepResult.Builder result) {}
+  private record Target(Redaction redaction, LongSet insertingNonces, SweepResult.Builder result) {}
 
   private final KeyValueStore store;
   private final long afterTimestamp;
   private final Set<TransactionId> resolvedWork;
   private final List<Target> targets = new ArrayList<>();
-  private final Set<Long> placementKeys = new HashSet<>();
-  private final Set<Long> insertingNonces = new HashSet<>();
+  private final LongSet placementKeys;
+  private final LongSet insertingNonces;
 
   /** Whether the failed work that a transaction with these links builds on is a candidate. */
   private final Map<List<TransactionId>, Boolean> candidaciesByLinks = new HashMap<>();
@@ -61,15 +73,20 @@ final class ChunkRedactor {
     origins = new WorkOrigins(store, redactions);
     resolvedWork = Set.copyOf(progress.getJob().getResolvedWorkList());
     for (Redaction redaction : redactions) {
-      Set<Long> nonces =
-          redaction.listNodes().stream()
-              .filter(redaction::erasesName)
-              .map(NodeId::group)
-              .collect(Collectors.toSet());
+      LongSet nonces = new LongSet(streamInsertingNonces(redaction));
       targets.add(new Target(redaction, nonces, progress.getResults(targets.size()).toBuilder()));
-      placementKeys.addAll(redaction.getErasure().getPlacementKeysList());
-      insertingNonces.addAll(nonces);
     }
+    placementKeys =
+        new LongSet(
+            redactions.stream()
+                .flatMap(redaction -> redaction.getErasure().getPlacementKeysList().stream())
+                .mapToLong(Long::longValue));
+    insertingNonces =
+        new LongSet(redactions.stream().flatMapToLong(ChunkRedactor::streamInsertingNonces));
+  }
+
+  private static LongStream streamInsertingNonces(Redaction redaction) {
+    return redaction.listNodes().stream().filter(redaction::erasesName).mapToLong(NodeId::group);
   }
 
   List<SweepResult> listResults() {

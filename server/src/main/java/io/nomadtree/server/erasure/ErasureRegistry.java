@@ -20,7 +20,6 @@ import io.nomadtree.server.storage.KeyValueStore;
 import io.nomadtree.server.storage.Messages;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.Iterator;
 import java.util.List;
@@ -33,7 +32,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,11 +42,18 @@ final class ErasureRegistry {
   /** Replaced as a whole. The lists are by ID. */
   private record Index(
       NavigableMap<Long, StoredErasure> erasuresById,
-      Map<Long, List<StoredErasure>> erasuresByPartition,
+      ErasedPartitions partitions,
       NavigableMap<Long, StoredErasure> erasuresByRevision,
-      Map<Long, Long> lastNameErasuresByPartition,
-      Map<Long, Long> lastNameRewritesByPartition,
-      long lastTimestamp) {}
+      long lastTimestamp) {
+    List<StoredErasure> listInPartition(long placementKey) {
+      List<ErasedPartitions.Source> sources = partitions.listSources(placementKey);
+      return sources.isEmpty()
+          ? List.of()
+          : sources.stream()
+              .map(source -> Objects.requireNonNull(erasuresById.get(source.id())))
+              .toList();
+    }
+  }
 
   private final Leadership leadership;
   private final KeyValueStore store;
@@ -67,41 +72,25 @@ final class ErasureRegistry {
     index = loadIndex(store);
   }
 
-  private static Index loadIndex(KeyValueStore store) {
+  private Index loadIndex(KeyValueStore store) {
     List<StoredErasure> erasures = new ArrayList<>();
     Messages.forEach(StoredErasure.parser(), store, KeySpace.ERASURES.getPrefix(), erasures::add);
     return createIndex(erasures);
   }
 
   /** Of two erasures with one ID, the later counts. */
-  private static Index createIndex(List<StoredErasure> erasures) {
+  private Index createIndex(List<StoredErasure> erasures) {
     NavigableMap<Long, StoredErasure> byId = new TreeMap<>(Long::compareUnsigned);
     erasures.forEach(erasure -> byId.put(erasure.getId(), erasure));
-    Map<Long, List<StoredErasure>> byPartition = new HashMap<>();
     NavigableMap<Long, StoredErasure> byRevision = new TreeMap<>();
-    Map<Long, Long> lastNameErasures = new HashMap<>();
-    Map<Long, Long> lastNameRewrites = new HashMap<>();
     long lastTimestamp = 0;
     for (StoredErasure erasure : byId.values()) {
-      for (long key : erasure.getPlacementKeysList()) {
-        byPartition.computeIfAbsent(key, _ -> new ArrayList<>(1)).add(erasure);
-      }
-      if (erasure.getFieldsCount() == 0) {
-        long rewrittenAt = erasure.getRevision() == 0 ? Long.MAX_VALUE : erasure.getRevision();
-        Stream.concat(erasure.getPlacementKeysList().stream(), erasure.getParentKeysList().stream())
-            .forEach(
-                key -> {
-                  lastNameErasures.merge(key, erasure.getTimestamp(), Math::max);
-                  lastNameRewrites.merge(key, rewrittenAt, Math::max);
-                });
-      }
       if (erasure.getRevision() != 0) {
         byRevision.put(erasure.getRevision(), erasure);
       }
       lastTimestamp = Math.max(lastTimestamp, erasure.getTimestamp());
     }
-    return new Index(
-        byId, byPartition, byRevision, lastNameErasures, lastNameRewrites, lastTimestamp);
+    return new Index(byId, redactions.indexPartitions(byId.values()), byRevision, lastTimestamp);
   }
 
   @Nullable StoredErasure findErasure(long id) {
@@ -131,15 +120,15 @@ final class ErasureRegistry {
   }
 
   List<StoredErasure> listInPartition(long placementKey) {
-    return index.erasuresByPartition.getOrDefault(placementKey, List.of());
+    return index.listInPartition(placementKey);
   }
 
   long findLastNameErasure(long placementKey) {
-    return index.lastNameErasuresByPartition.getOrDefault(placementKey, 0L);
+    return index.partitions.findLastNameErasure(placementKey);
   }
 
   long findLastNameRewrite(long placementKey) {
-    return index.lastNameRewritesByPartition.getOrDefault(placementKey, 0L);
+    return index.partitions.findLastNameRewrite(placementKey);
   }
 
   /** Returns the highest {@code timestamp} of an erasure, or 0. */
@@ -156,9 +145,10 @@ final class ErasureRegistry {
     PlacementKeyScanner.containsKey(
         transaction,
         key -> {
-          List<StoredErasure> erasures = index.erasuresByPartition.get(key);
-          if (erasures != null) {
-            erasures.stream().filter(applies).forEach(each -> candidates.put(each.getId(), each));
+          for (StoredErasure erasure : listInPartition(key)) {
+            if (applies.test(erasure)) {
+              candidates.put(erasure.getId(), erasure);
+            }
           }
           return false;
         });

@@ -1,6 +1,7 @@
 package io.nomadtree.simulator.deterministic;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.nomadtree.client.NodeReference;
 import io.nomadtree.client.TransactionBuilder;
@@ -96,6 +97,25 @@ class LargeEndingScriptTest {
     commit(office, tx -> tx.delete(orders));
 
     assertThat(commit(rep, tx -> tx.delete(terms))).isEqualTo(VerdictStatus.COMMITTED);
+  }
+
+  /** The removal is one transaction, whose effects exceed their limit. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void erasesAsManySpreadNodesAsTheLimitStates() {
+    office.getDevice().subscribe("/terms");
+    for (int index = 0; index < 4; index++) {
+      commit(
+          office,
+          tx -> {
+            for (int child = 0; child < 49_999; child++) {
+              tx.insert(orders, "", Map.of(), Placement.SPREAD);
+            }
+          });
+    }
+
+    assertThatCode(() -> new ErasureOperator(simulation, cluster).removeValues(orders))
+        .doesNotThrowAnyException();
   }
 
   private VerdictStatus commit(SimulatedDevice device, Consumer<TransactionBuilder> body) {
