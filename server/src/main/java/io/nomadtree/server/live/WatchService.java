@@ -19,6 +19,7 @@ import io.nomadtree.server.rpc.ShardRouter;
 import io.nomadtree.server.runtime.Environment;
 import io.nomadtree.server.runtime.NodeMemory;
 import io.nomadtree.server.runtime.Scheduler;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -49,20 +50,25 @@ public final class WatchService {
 
   private static final int INDEX_HEAP_DIVISOR = 8;
 
+  /** Once the index is half full, a subject's streams stay within its limit divided by this. */
+  private static final int SUBJECT_SHARE_DIVISOR = 8;
+
   /** Pending in place of a timestamp if a change may have been missed. It absorbs timestamps. */
   private static final long UNKNOWN_TIMESTAMP = Long.MAX_VALUE;
 
   /** One stream. It is compared by identity. */
   private static final class Watcher {
     final String subject;
+    final boolean isAdministrator;
     final List<Subscription> subscriptions;
     final Consumer<WatchFrame> sink;
     final CompletableFuture<Void> end = new CompletableFuture<>();
     long lastFrameMillis;
     long nextNotificationMillis = Long.MIN_VALUE;
 
-    Watcher(String subject, List<Subscription> subscriptions, Consumer<WatchFrame> sink) {
-      this.subject = subject;
+    Watcher(Principal principal, List<Subscription> subscriptions, Consumer<WatchFrame> sink) {
+      subject = principal.subject();
+      isAdministrator = principal.isAdministrator();
       this.subscriptions = subscriptions;
       this.sink = sink;
     }
@@ -75,6 +81,9 @@ public final class WatchService {
   private final long maxIndexBytes;
   private final NodeMemory.Charge indexCharge;
   private final SubscriptionIndex<Watcher> index = new SubscriptionIndex<>();
+
+  /** Each stream counts as if it shared no subscription. */
+  private final Map<String, Long> indexBytesBySubject = new HashMap<>();
 
   /** Ordered by the time of the last frame. */
   private final SequencedSet<Watcher> watchers = new LinkedHashSet<>();
@@ -115,7 +124,7 @@ public final class WatchService {
         grants.narrow(request.getSubscriptionsList()).stream().distinct().toList();
     // The index parses them again, on the scheduler, where an exception halts the node.
     readable.forEach(subscription -> Scope.of(List.of(subscription)));
-    Watcher watcher = new Watcher(principal.subject(), readable, sink);
+    Watcher watcher = new Watcher(principal, readable, sink);
     scheduler.execute(() -> addWatcher(watcher));
     return watcher.end;
   }
@@ -138,10 +147,20 @@ public final class WatchService {
       watcher.end.completeExceptionally(EndedTokens.createRevokedError(watcher.subject));
       return;
     }
-    if (index.getHeapBytes() + estimateIndexBytes(watcher.subscriptions) > maxIndexBytes) {
+    long addedBytes = estimateIndexBytes(watcher.subscriptions);
+    if (index.getHeapBytes() + addedBytes > maxIndexBytes) {
       watcher.end.completeExceptionally(createFullIndexError());
       return;
     }
+    if (exceedsShare(watcher, addedBytes)) {
+      watcher.end.completeExceptionally(
+          new NomadtreeException(
+              ErrorCode.OVERLOADED,
+              "subject \"%s\" exceeds its share of the node's watched paths"
+                  .formatted(watcher.subject)));
+      return;
+    }
+    addSubjectBytes(watcher.subject, addedBytes);
     watcher.subscriptions.forEach(subscription -> index.addWatcher(subscription, watcher));
     indexCharge.setBytes(index.getHeapBytes());
     watcher.lastFrameMillis = environment.getMonotonicMillis();
@@ -153,6 +172,21 @@ public final class WatchService {
       silentTickCount = 0;
       notices.setPathListener(received -> scheduler.execute(() -> addNotices(received)));
       scheduler.schedule(this::runTick, TICK_MILLIS);
+    }
+  }
+
+  /** A subject's only stream is always within its share. */
+  private boolean exceedsShare(Watcher watcher, long addedBytes) {
+    long subjectBytes = indexBytesBySubject.getOrDefault(watcher.subject, 0L);
+    return !watcher.isAdministrator
+        && subjectBytes > 0
+        && subjectBytes + addedBytes > maxIndexBytes / SUBJECT_SHARE_DIVISOR
+        && index.getHeapBytes() + addedBytes > maxIndexBytes / 2;
+  }
+
+  private void addSubjectBytes(String subject, long addedBytes) {
+    if (indexBytesBySubject.merge(subject, addedBytes, Long::sum) == 0) {
+      indexBytesBySubject.remove(subject);
     }
   }
 
@@ -169,6 +203,7 @@ public final class WatchService {
   private void removeWatcher(Watcher watcher) {
     watcher.subscriptions.forEach(subscription -> index.removeWatcher(subscription, watcher));
     indexCharge.setBytes(index.getHeapBytes());
+    addSubjectBytes(watcher.subject, -estimateIndexBytes(watcher.subscriptions));
     watchers.remove(watcher);
     pendingTimestamps.remove(watcher);
   }

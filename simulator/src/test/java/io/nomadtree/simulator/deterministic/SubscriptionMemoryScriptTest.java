@@ -8,6 +8,7 @@ import io.nomadtree.protocol.Subscription;
 import io.nomadtree.protocol.SyncFrame;
 import io.nomadtree.protocol.SyncRequest;
 import io.nomadtree.protocol.WatchRequest;
+import io.nomadtree.server.auth.Principal;
 import io.nomadtree.server.live.WatchService;
 import io.nomadtree.server.runtime.NodeMemory;
 import io.nomadtree.server.sync.NodeService;
@@ -52,12 +53,7 @@ class SubscriptionMemoryScriptTest extends ShardedTestBase {
   void streamsStayWithinAnEighthOfTheHeapAndShareEqualSubscriptions() {
     startCluster(1, 3, /* hasArchive= */ false);
     NodeMemory memory = new NodeMemory(8 << 20, Runnable::run);
-    WatchService service =
-        new WatchService(
-            getNode(1).getReadServices().router(),
-            getNode(1).getNotices(),
-            simulation.getNode(1).getProcess(),
-            memory);
+    WatchService service = createWatchService(memory);
     List<CompletableFuture<Void>> streams = new ArrayList<>();
 
     for (int index = 0; index < 40; index++) {
@@ -75,6 +71,33 @@ class SubscriptionMemoryScriptTest extends ShardedTestBase {
     streams.forEach(stream -> stream.complete(null));
     simulation.runFor(100);
     assertThat(memory.getChargedBytes()).isZero();
+  }
+
+  @Test
+  void streamsOfOneSubjectLeaveRoomForOthers() {
+    startCluster(1, 3, /* hasArchive= */ false);
+    WatchService service = createWatchService(new NodeMemory(8 << 20, Runnable::run));
+    List<CompletableFuture<Void>> streams = new ArrayList<>();
+
+    for (int index = 0; index < 22; index++) {
+      Principal rep =
+          new Principal("rep-" + Math.max(19, index), false, List.of("/"), List.of(), List.of());
+      WatchRequest request =
+          WatchRequest.newBuilder().addAllSubscriptions(createSubscriptions("/" + index)).build();
+      streams.add(service.watch(rep, request, _ -> {}));
+    }
+    simulation.runFor(100);
+
+    assertThat(streams.subList(20, 22)).noneMatch(CompletableFuture::isDone);
+    assertThat(streams.get(19).exceptionNow()).hasMessageContaining("exceeds its share");
+  }
+
+  private WatchService createWatchService(NodeMemory memory) {
+    return new WatchService(
+        getNode(1).getReadServices().router(),
+        getNode(1).getNotices(),
+        simulation.getNode(1).getProcess(),
+        memory);
   }
 
   private static List<Subscription> createSubscriptions(String suffix) {
