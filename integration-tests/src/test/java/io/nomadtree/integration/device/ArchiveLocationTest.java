@@ -65,8 +65,10 @@ class ArchiveLocationTest extends RestoreTestBase {
     assertThat(verifyArchive(archive).errorOutput()).contains("attachments: 1");
   }
 
-  private void startWithAttachment() throws IOException {
+  private void startWithAttachment() throws Exception {
     startCluster(createLayout(1, 1), ClusterOrigin.EMPTY);
+    Path archive = clusterDirectory.resolve("archive");
+    waitUntil("a complete archive", () -> verifyArchive(archive).exitCode() == 0);
     Path photo = Files.writeString(directory.resolve("photo"), "a photo");
     CommandResult.runCommand(
             "attachments", "put", "/", "photo", photo, "--cluster", clusterDirectory)

@@ -125,12 +125,6 @@ final class Erasures {
     return result.build();
   }
 
-  /** Returns whether it is a redacted guard, whose cause the rewritten history no longer shows. */
-  boolean isErasedGuard(Operation operation, long base) {
-    return erasures.stream()
-        .anyMatch(erasure -> erasure.event().getTimestamp() > base && erasure.hasErased(operation));
-  }
-
   /** Reports each value that an erasure with {@code timestamp} has left in the current tree. */
   void checkRemoval(ModelTree tree, long timestamp, Findings findings) {
     for (ModelErasure erasure : erasures) {

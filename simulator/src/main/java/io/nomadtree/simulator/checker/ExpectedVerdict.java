@@ -138,10 +138,6 @@ final class ExpectedVerdict {
       failure = createWaitingVerdict(new CauseSearch(tree, chain, evaluation).listWaitingCauses());
     } else {
       failure = createGuardVerdict(new CauseSearch(tree, chain, evaluation).findCause());
-      if (failedGuard.kind() == GuardFailure.PREDICATE_FALSE
-          && history.getErasures().isErasedGuard(chain.getOperation(), chain.getBase())) {
-        alternatives.add(createGuardVerdict(new CauseSearch.NoCause()));
-      }
     }
   }
 

@@ -5,8 +5,11 @@ import static io.nomadtree.simulator.checker.Operations.add;
 import static io.nomadtree.simulator.checker.Operations.delete;
 import static io.nomadtree.simulator.checker.Operations.ensure;
 import static io.nomadtree.simulator.checker.Operations.insert;
+import static io.nomadtree.simulator.checker.Operations.max;
 import static io.nomadtree.simulator.checker.Operations.merge;
+import static io.nomadtree.simulator.checker.Operations.min;
 import static io.nomadtree.simulator.checker.Operations.move;
+import static io.nomadtree.simulator.checker.Operations.rename;
 import static io.nomadtree.simulator.checker.Operations.set;
 import static io.nomadtree.simulator.checker.Scenario.ACME;
 import static io.nomadtree.simulator.checker.Scenario.ACME_CONTACT;
@@ -26,6 +29,7 @@ import io.nomadtree.simulator.checker.Scenario.Upload;
 import java.nio.ByteBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Forged commits at the boundaries of the rules for reverted fields and for own paths. */
@@ -73,6 +77,67 @@ class ForgedDiscardTest {
   void reportsAdditionThatCancelsAnOwnOne() {
     rep.commit(add(ACME, "stock", -4));
     office.commit(add(ACME, "stock", 4));
+    assertDelete(ACME, true);
+  }
+
+  /** The office writes the stock of 10 before and after the rep's own operation. */
+  @ParameterizedTest
+  @CsvSource({
+    "max, 15, 20, 15, false",
+    "max, 15, 20, 10, true",
+    "max, 15, 20, 20, true",
+    "max, 5, 2, 10, false",
+    "max, 5, 2, 5, true",
+    "min, 5, 2, 5, false",
+    "min, 5, 2, 10, true",
+    "add, 5, 20, 15, false",
+    "add, 5, 20, 25, true",
+    "add, 5, 20, 10, true"
+  })
+  void fieldMustHaveTheResultOfOwnWorkOnItsValueAtTheBase(
+      String kind, int operand, int earlierValue, int laterValue, boolean isForged) {
+    office.commit(delete(ACME_NOTE), set(ACME, "stock", earlierValue));
+    rep.commit(
+        switch (kind) {
+          case "max" -> max(ACME, "stock", operand);
+          case "min" -> min(ACME, "stock", operand);
+          default -> add(ACME, "stock", operand);
+        });
+    office.advanceBase();
+    office.commit(set(ACME, "stock", laterValue));
+    assertDelete(ACME, isForged);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {10, 15})
+  void reportsFieldThatAFailedAdditionWasToWrite(int value) {
+    scenario.refuseAfter(office, rep, add(ACME, "stock", 5));
+    office.commit(delete(ACME_NOTE), set(ACME, "stock", 20), set(ACME, "stock", value));
+    assertDelete(ACME, true);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void nameMustHaveItsValueAtTheBase(boolean isForged) {
+    office.commit(delete(ACME_NOTE), rename(ACME_CONTACT, "former"));
+    office.commit(rename(ACME_CONTACT, isForged ? "buyer" : "contact"));
+    assertDelete(ACME, isForged);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void parentMustHaveItsValueAtTheBase(boolean isForged) {
+    office.commit(delete(ACME_NOTE), move(ACME_CONTACT, TERMS));
+    office.commit(move(ACME_CONTACT, isForged ? ACME_ORDERS : ACME));
+    assertDelete(ACME, isForged);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void reportsRevertOfAnOwnChangeOfPosition(boolean isMove) {
+    rep.commit(isMove ? move(ACME_CONTACT, TERMS) : rename(ACME_CONTACT, "buyer"));
+    office.advanceBase();
+    office.commit(isMove ? move(ACME_CONTACT, ACME) : rename(ACME_CONTACT, "contact"));
     assertDelete(ACME, true);
   }
 

@@ -17,9 +17,11 @@ import static io.nomadtree.simulator.checker.Scenario.WEST;
 import static io.nomadtree.simulator.checker.Scenario.createNode;
 
 import com.google.protobuf.ByteString;
+import io.nomadtree.protocol.Claim;
 import io.nomadtree.protocol.Field;
 import io.nomadtree.protocol.Operation;
 import io.nomadtree.protocol.ReadRequest;
+import io.nomadtree.protocol.Transaction;
 import io.nomadtree.protocol.VerdictBatch;
 import io.nomadtree.simulator.checker.Scenario.Upload;
 import java.util.List;
@@ -88,18 +90,59 @@ class ForgedErasureTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void reportsALateGuardOnTheErasedValueThatCommits(boolean commits) {
-    erasePhone();
+  @ValueSource(strings = {"namesRemoval", "namesNothing", "commits"})
+  void requiresALateGuardOnTheErasedValueToNameTheRemoval(String outcome) {
+    Upload removal = office.commit(set(ACME, "phone", null));
+    recordErasure(removal.verdict.getTimestamp(), removal.verdict.getTimestamp());
 
     Upload late = rep.send(expectEquals(ACME, "phone", "1"));
-    if (commits) {
-      late.commit();
-    } else {
-      late.reject(GUARD_FALSE_AT_BASE, PREDICATE_FALSE);
+    switch (outcome) {
+      case "namesRemoval" -> late.refuse(PREDICATE_FALSE, removal.getOperation(0));
+      case "namesNothing" -> late.reject(GUARD_FALSE_AT_BASE, PREDICATE_FALSE);
+      default -> late.commit();
     }
 
-    scenario.assertJudged(!commits);
+    scenario.assertJudged(outcome.equals("namesRemoval"));
+  }
+
+  @CartesianTest
+  void requiresAnErasedGuardOfAResendToKeepItsOutcome(
+      @Values(booleans = {true, false}) boolean ranFallback,
+      @Values(booleans = {true, false}) boolean runsFallback) {
+    Upload first =
+        rep.send(
+            Operations.insert(TERMS, "4711"),
+            Operations.addFallback(
+                expectEquals(ACME, "phone", ranFallback ? "2" : "1"),
+                set(scenario.getNextInsertedId(0), "status", "hold")));
+    (ranFallback ? first.addFallbackIndex(1) : first).commit();
+    restoreAndErasePhone();
+
+    Upload resend = rep.resend(first);
+    if (runsFallback && !ranFallback) {
+      resend.verdict.addNewFallbackIndexes(1);
+    }
+    (runsFallback ? resend.addFallbackIndex(1) : resend).commit();
+
+    scenario.assertJudged(runsFallback == ranFallback);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void reportsAnErasedGuardThatPassesWithoutAFirstCommit(boolean sendsClaims) {
+    scenario.addDevice("clerk").commit(set(TERMS, "days", 30));
+    rep.advanceBase();
+    Transaction order = rep.save(expectEquals(ACME, "phone", "1"));
+    restoreAndErasePhone();
+
+    if (sendsClaims) {
+      rep.send(order).markViewLost().commit();
+    } else {
+      Claim claim = Claim.newBuilder().setTimestamp(order.getBase() + 1).build();
+      rep.sendWithoutClaim(order).setClaim(claim, order.getBase()).commit();
+    }
+
+    scenario.assertViolates(Promise.SERIALIZABLE, "PREDICATE_FALSE");
   }
 
   @ParameterizedTest
@@ -297,6 +340,14 @@ class ForgedErasureTest {
   private void erasePhone() {
     long timestamp = removePhone();
     recordErasure(timestamp, timestamp);
+  }
+
+  /** The checker needs an erasure's timestamp to be above the one lost commit. */
+  private void restoreAndErasePhone() {
+    scenario.restoreBackup(SETUP_TIMESTAMP);
+    office.advanceBase();
+    office.commit(set(TERMS, "days", 60));
+    erasePhone();
   }
 
   private void recordErasure(long timestamp, long through) {

@@ -13,9 +13,11 @@ import static io.nomadtree.simulator.checker.Scenario.TERMS;
 
 import io.nomadtree.protocol.Claim;
 import io.nomadtree.protocol.Transaction;
+import io.nomadtree.protocol.VerdictBatch;
 import io.nomadtree.simulator.checker.Scenario.Upload;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Forged verdicts after a restore, for work with a receipt, or whose view had a lost verdict. */
 class ForgedLostVerdictTest {
@@ -83,6 +85,26 @@ class ForgedLostVerdictTest {
     (isMarkedLost ? upload.markViewLost() : upload).commit();
 
     scenario.assertJudged(hadVerdict == isMarkedLost);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void countsAViewAsLostBehindACommitThatIsRefusedThroughACopy(boolean isMarkedLost) {
+    Scenario.Device clone = rep.createClone("clone");
+    Upload edit = rep.commit(set(ACME, "phone", "2"));
+    rep.receiveVerdicts();
+    Transaction order = rep.save(insert(ACME, "4711"));
+    scenario.restoreBackup(SETUP_TIMESTAMP);
+    office.advanceBase();
+    Upload rival = office.commit(set(ACME, "phone", "3"));
+    Upload refused = clone.send(edit.transaction).refuse(VALUE_CHANGED, rival.getOperation(0));
+    rep.resend(edit);
+    rep.recorder.recordVerdicts(VerdictBatch.newBuilder().addVerdicts(refused.verdict).build());
+
+    Upload upload = rep.send(order);
+    (isMarkedLost ? upload.markViewLost() : upload).commit();
+
+    scenario.assertJudged(isMarkedLost);
   }
 
   @ParameterizedTest

@@ -15,6 +15,8 @@ import static io.nomadtree.simulator.checker.Scenario.TERMS;
 import static io.nomadtree.simulator.checker.Scenario.getEnsuredId;
 
 import com.google.protobuf.ByteString;
+import io.nomadtree.protocol.ErrorCode;
+import io.nomadtree.protocol.GuardFailure;
 import io.nomadtree.protocol.Operation;
 import io.nomadtree.simulator.checker.Scenario.Upload;
 import org.junit.jupiter.api.Test;
@@ -88,6 +90,26 @@ class ForgedNameLookupTest {
     addForwarding(rep.resend(later), BOLT_CONTACT).commit();
 
     scenario.assertViolates(Promise.SERIALIZABLE, "NODE_ENDED");
+  }
+
+  @CartesianTest
+  void lookupWaitsOnlyIfItsClaimedTargetIsARival(
+      @Values(booleans = {false, true}) boolean isSibling,
+      @Values(booleans = {false, true}) boolean waits) {
+    ByteString buyer = office.commit(insert(isSibling ? BOLT : TERMS, "buyer")).getNodeId(0);
+    long cut = mergeAcme(BOLT);
+    office.commit(createChange("rename"), rename(buyer, "contact"), move(buyer, BOLT));
+    Upload lost = addForwarding(rep.send(createReference()), buyer).commit();
+    scenario.restoreBackup(cut);
+
+    Upload resend = rep.resend(lost);
+    if (waits) {
+      resend.reject(ErrorCode.BASE_LOST, GuardFailure.NODE_ENDED);
+    } else {
+      addForwarding(resend, BOLT_CONTACT).commit();
+    }
+
+    scenario.assertJudged(waits == isSibling);
   }
 
   @ParameterizedTest

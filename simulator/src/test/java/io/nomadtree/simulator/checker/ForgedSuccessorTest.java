@@ -123,6 +123,53 @@ class ForgedSuccessorTest {
     scenario.assertViolates(Promise.JUSTIFIED_REFUSAL, "expected {COMMITTED");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"add", "max", "laterAdd", "newWork"})
+  void reportsEditThatHasItsNewValueFromNoRecoveredEdit(String writer) {
+    Upload lost = rep.commit(set(ACME, "stock", 12));
+    switch (writer) {
+      case "add" -> commitSuccessor(add(ACME, "stock", 2));
+      case "max" -> commitSuccessor(max(ACME, "stock", 12));
+      case "laterAdd" -> commitSuccessor(set(ACME, "stock", 12), add(ACME, "stock", 0));
+      default -> {
+        scenario.restoreBackup(SETUP_TIMESTAMP);
+        commitNewWork(set(ACME, "stock", 12));
+      }
+    }
+
+    rep.resend(lost).commit();
+
+    scenario.assertJudged(false);
+  }
+
+  @Test
+  void reportsEditThatPassesByAnEqualEditOfItsOwnStore() {
+    Scenario.Device clone = rep.createClone("clone");
+    Upload first = rep.commit(set(ACME, "phone", "2"));
+    Upload second = clone.commit(set(ACME, "phone", "2"));
+    scenario.restoreBackup(SETUP_TIMESTAMP);
+    rep.resend(first).commit();
+
+    clone.resend(second).commit();
+
+    scenario.assertJudged(false);
+  }
+
+  @Test
+  void reportsEditThatPassesByAnEqualEditWhichItHadSeen() {
+    Upload first = office.commit(set(ACME, "phone", "2"));
+    clerk.advanceBase();
+    clerk.commit(set(ACME, "phone", "3"));
+    rep.advanceBase();
+    Upload third = rep.commit(set(ACME, "phone", "2"));
+    scenario.restoreBackup(SETUP_TIMESTAMP);
+    office.resend(first).commit();
+
+    rep.resend(third).commit();
+
+    scenario.assertJudged(false);
+  }
+
   @Test
   void reportsDeleteThatPassesAMergeIntoItsNode() {
     Upload lost = rep.commit(delete(ACME_ORDERS));

@@ -13,6 +13,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A merge forwards the rep's work from acme/current to bolt/current, which the office replaces. */
 class ForwardedResendScriptTest extends ScriptedTestBase {
@@ -69,6 +70,28 @@ class ForwardedResendScriptTest extends ScriptedTestBase {
     restoreAndSyncInOrder(backup, rep, office);
 
     assertWaitsFor(replacement, forwarded);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A claimed target under another parent is no rival",
+      withExceptions = AssertionError.class)
+  void followsAnEarlierMoveOfANewHolderIntoTheSurvivor() {
+    share(tx -> tx.insert(west, "current", Map.of()));
+    NodeId holder = rep.getDevice().read(view -> view.findNode("/west/current").id());
+    BackupOperator.Backup backup = queueBehindMerge(Work.INSERT);
+    commit(
+        office,
+        tx -> {
+          tx.rename(survivor, "2026");
+          tx.move(holder, bolt);
+        });
+    assertCommitted(forwarded);
+
+    restoreAndSyncInOrder(backup, rep, office, rep);
+
+    assertThat(findId("/east/bolt/current/4711")).isNotNull();
+    assertThat(findId("/east/bolt/current")).isEqualTo(holder);
   }
 
   @Test
