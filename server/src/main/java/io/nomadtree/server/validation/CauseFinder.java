@@ -145,10 +145,14 @@ record CauseFinder(TreeFacts tree, FactHistory history, Chain chain) {
           });
     }
 
-    boolean isErasedGuard =
-        failed.guard == GuardFailure.PREDICATE_FALSE
-            && chain.getCurrentOperation() instanceof DecodedOperation.FieldAccess access
-            && access.isErased();
+    // An erased guard is false whatever the author's own operations have done. In the rewritten
+    // history, the erasure's removal of the value is no change, so each write counts.
+    if (failed.guard == GuardFailure.PREDICATE_FALSE
+        && chain.getCurrentOperation() instanceof DecodedOperation.FieldAccess access
+        && access.isErased()) {
+      return searchOtherChains(
+          failed.guard, failed.facts, (_, _) -> true, (_, _) -> {}, null, _ -> false);
+    }
     Map<Fact, List<Writer>> ownWriters = new HashMap<>();
     Failure cause =
         searchOtherChains(
@@ -160,12 +164,10 @@ record CauseFinder(TreeFacts tree, FactHistory history, Chain chain) {
                     && Values.isAbsent(version.after())
                     && !history.isLive(fact.node());
               }
-              // In the rewritten history, the erasure's removal of the value is no change.
-              return isErasedGuard
-                  || (version.isChange()
-                      && !expectedFacts.contains(fact)
-                      && (failed.isAdverse.test(version.before().get(), version.after())
-                          || hasOwnExtremum(fact)));
+              return version.isChange()
+                  && !expectedFacts.contains(fact)
+                  && (failed.isAdverse.test(version.before().get(), version.after())
+                      || hasOwnExtremum(fact));
             },
             (fact, writer) -> ownWriters.computeIfAbsent(fact, _ -> new ArrayList<>()).add(writer),
             facts.stream()
@@ -176,8 +178,7 @@ record CauseFinder(TreeFacts tree, FactHistory history, Chain chain) {
             fact ->
                 failed.guard == GuardFailure.CHILDREN_CHANGED
                     && isChildAsRequested(failed.facts.getFirst().node(), fact));
-    // An erased guard is false whatever the author's own operations have done.
-    if (cause != null || isErasedGuard) {
+    if (cause != null) {
       return cause;
     }
     Set<OwnOperation> ownOperations = new TreeSet<>(Comparator.reverseOrder());

@@ -182,6 +182,23 @@ class ErasureRetryScriptTest extends ErasureTestBase {
             cluster.getCoverage().getDecisions().listRemovals().getLast().getTransaction().getId());
   }
 
+  @Test
+  void erasedGuardDependsOnNoFailedWriteOfItsField() {
+    queue(
+        tx -> {
+          tx.insert(bolt, "order", Map.of());
+          tx.add(customer, "balance", 1);
+        });
+    TransactionId order = queue(tx -> tx.add(customer, "balance", -1, Bounds.atLeast(0)));
+    commit(office, tx -> tx.insert(bolt, "order", Map.of()));
+    operator.awaitRewrite(operator.erase(customer, "balance"));
+
+    Verdict verdict = getVerdict(rep, order);
+
+    assertThat(verdict.hasDependsOn()).isFalse();
+    assertThat(verdict.getConflict().getAuthor()).isEqualTo("operator");
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"retry", "skip"})
   void bulkActionLeavesAnOrderWhoseAmountIsErased(String action) {
