@@ -77,6 +77,10 @@ final class CauseSearch {
   }
 
   Cause findCause() {
+    if (isErasedGuard()) {
+      return Objects.requireNonNullElseGet(
+          findOtherWrite(failedFacts, (_, _) -> true, null, Set.of()), NoCause::new);
+    }
     Chain.OwnOperation ownCause = failure.ownCause();
     List<Chain.OwnOperation> ownOperations = chain.listOwnOperations();
     List<Fact> expectedFacts =
@@ -182,7 +186,7 @@ final class CauseSearch {
             !requestedChildren.contains(entry.getKey())
                 && !ModelValues.areEqual(history.getValueAt(base), history.getValue());
         for (Version version : history.getVersionsAbove(base).reversed()) {
-          if (isOtherChange(fact, version) && isAdverse.test(fact, version)) {
+          if (isOtherChange(version) && isAdverse.test(fact, version)) {
             candidates.add(
                 new Candidate(version.write(), differs, differs && !canOwnWorkDisplay(fact)));
             break;
@@ -212,13 +216,13 @@ final class CauseSearch {
         && chain.listOwnOperations().stream().anyMatch(own -> own.namesAny(Set.of(fact)));
   }
 
+  private boolean isErasedGuard() {
+    return failure.kind() == GuardFailure.PREDICATE_FALSE && chain.getOperation().getIsErased();
+  }
+
   /** Each write of the field of an erased guard counts as a change. */
-  private boolean isOtherChange(Fact fact, Version version) {
-    boolean isErased =
-        failure.kind() == GuardFailure.PREDICATE_FALSE
-            && chain.getOperation().getIsErased()
-            && failedFacts.contains(fact);
-    return !chain.isOwn(version.write()) && (isErased || version.isChange());
+  private boolean isOtherChange(Version version) {
+    return !chain.isOwn(version.write()) && (isErasedGuard() || version.isChange());
   }
 
   /** Returns whether a change moved {@code fact} toward the failure. */

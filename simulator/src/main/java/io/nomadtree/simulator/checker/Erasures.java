@@ -28,7 +28,7 @@ final class Erasures {
     boolean isRedacted = false;
     for (ModelErasure erasure : erasures) {
       Transaction sent = entry.decodeContent();
-      Transaction redacted = erasure.redactTransaction(sent);
+      Transaction redacted = erasure.redactUpload(sent);
       ErasureEvent event = erasure.event();
       if (entry.getTimestamp() > event.getTimestamp()
           && (entry.getTimestamp() > event.getThrough()

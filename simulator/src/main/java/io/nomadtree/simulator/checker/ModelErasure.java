@@ -1,6 +1,7 @@
 package io.nomadtree.simulator.checker;
 
 import com.google.protobuf.ByteString;
+import io.nomadtree.protocol.Add;
 import io.nomadtree.protocol.Expect;
 import io.nomadtree.protocol.Field;
 import io.nomadtree.protocol.Insert;
@@ -39,6 +40,20 @@ record ModelErasure(ErasureEvent event, Set<ByteString> nodes, long rewrittenTim
         redactRename(operation.getRenameBuilder());
       } else if (FieldOperation.isFieldOperation(operation.build())) {
         redactFieldOperation(operation);
+      }
+    }
+    return result.build();
+  }
+
+  /** Redacts undecided work, whose forwarded additions belong to the survivor. */
+  Transaction redactUpload(Transaction transaction) {
+    Transaction.Builder result = redactTransaction(transaction).toBuilder();
+    for (int index = 0; index < transaction.getOperationsCount(); index++) {
+      Operation sent = transaction.getOperations(index);
+      if (event.getForwardedNodesList().contains(sent.getAdd().getNode())) {
+        Add.Builder add = sent.getAdd().toBuilder().clearOtherwise();
+        add.addAllOtherwise(result.getOperations(index).getAdd().getOtherwiseList());
+        result.setOperations(index, sent.toBuilder().setAdd(add));
       }
     }
     return result.build();

@@ -216,6 +216,29 @@ class ForgedErasureTest {
     scenario.assertJudged(outcome.equals("keeps"));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void requiresALateAdditionOnAnErasedDuplicateToReachTheSurvivor(boolean hasAmount) {
+    office.commit(Operations.merge(TERMS, ACME));
+    office.advanceBase();
+    long timestamp = office.commit(set(EAST, "days", 30)).verdict.getTimestamp();
+    office.recorder.recordErasure(
+        ErasureEvent.newBuilder()
+            .setTimestamp(timestamp)
+            .setThrough(timestamp)
+            .addNodes(TERMS)
+            .addForwardedNodes(TERMS)
+            .build());
+
+    rep.send(Operations.add(TERMS, "stock", 3)).addRedirect(0, TERMS, ACME).commit();
+
+    readAcme(
+        scenario.getLastTimestamp(),
+        createField("phone", "1"),
+        createField("stock", hasAmount ? 13 : 10));
+    scenario.assertJudged(hasAmount);
+  }
+
   @Test
   void reportsALateWriteThatCommitsOnADeletedNode() {
     erasePhone();

@@ -151,6 +151,7 @@ final class SimulatedFleet {
             .setTimestamp(document.getErasure().getTimestamp())
             .setThrough(redaction.getThrough())
             .addAllRedactedOnArrival(cluster.getCoverage().getDecisions().listRedactedOnArrival())
+            .addAllForwardedNodes(document.getErasure().getForwardedNodesList())
             .addAllFields(document.getErasure().getFieldsList());
     redaction.listNodes().forEach(node -> event.addNodes(node.toBytes()));
     cluster.getCoverage().getDecisions().listRemovals().stream()
