@@ -11,6 +11,7 @@ or if a number has the format only together with the next cell. Every other unte
 
 No fix is possible for the rest: a cut integer or a cut cell in a column without a format, `1,250` among integers, missing last rows, and [a subtotal that resembles the data](import-short-totals.md).
 The importer sees only the file, the mapping and the tree, and a correct file has the same bytes.
+A second model's review found that a cut last cell is a trade-off, and so open: each such file lacks its final line break, so the rejected rule below would stop all of them. The argument holds for the other cases.
 
 **Rejected or failed.** Refusing every file without a final line break, on paper: RFC 4180 allows it, and many programs save so.
 

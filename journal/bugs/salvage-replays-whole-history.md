@@ -26,3 +26,4 @@ A device resends only what is above the cut. So any cut above that timestamp los
 | Replaying the tail at its original timestamps, which would keep the pins | Not built. It may be possible, but a restore treats each timestamp above the cut as lost, in the SDKs too |
 
 With a backup from just before the stop, `--base` gives its timestamp as the cut. The script still fails on the pinned price.
+A second model's review confirmed the argument for the cut. It does not cover the last option, so the lost pins are an open bug.

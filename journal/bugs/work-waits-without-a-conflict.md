@@ -12,6 +12,7 @@
 ## What still waits
 
 No code was tried for these. In the first three, the server sees the same upload and the same tree in two histories, and a commit is wrong in one.
+A second model's review found that this leaves the first two open for resends: a verdict could give a hash of what the first commit discarded, and of the references that it found, for the claim to repeat. It holds for pending work, and for the third.
 
 | Work | The history in which a commit is wrong |
 |---|---|
