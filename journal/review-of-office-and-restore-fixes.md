@@ -68,7 +68,8 @@ The other new tests that use processes or browsers were read for races, and not 
 
 ## Sentences that only weaken a promise
 
-`guarantees.md` and `limits.md` got none. These of `erasure.md` describe open bugs:
+`guarantees.md` got none. `limits.md` got two: a transaction that exceeds the heap stays pending with all later ones, and each page of a history scans the names of all written fields.
+These of `erasure.md` describe open bugs:
 
 - A former field name must be given once its `renamedTo` rule is removed.
 - A request without a reply can leave a delete without a report.
