@@ -292,6 +292,14 @@ final class Admission {
     /** Accounts for {@code byteCount} more bytes of heap, which the caller then allocates. */
     void reserveMemory(long byteCount) {
       costBytes += byteCount;
+      // The tasks that the request starts, and the rest of the node, need the other half.
+      long minHeapBytes = 2 * (reservedBytes + byteCount);
+      if (minHeapBytes > memory.getHeapBytes()) {
+        throw new NomadtreeException(
+            ErrorCode.OVERLOADED,
+            "the request needs a heap of at least %d MB, and the node has %d MB"
+                .formatted((minHeapBytes >> 20) + 1, memory.getHeapBytes() >> 20));
+      }
       long totalBytes = setReservedBytes(reservedBytes + byteCount);
       long maxBytes = reservedBytes > LARGE_REQUEST_BYTES ? capacityBytes / 8 * 7 : capacityBytes;
       if (totalBytes > maxBytes || reservedBytes > configuredBytes / 8 * 7) {

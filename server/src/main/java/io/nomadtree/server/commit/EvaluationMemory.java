@@ -21,10 +21,13 @@ public final class EvaluationMemory {
   /** A participant's buffer, and the message on both nodes. */
   private static final int HEAP_BYTES_PER_ANSWER_BYTE = 4;
 
-  /** These two are measured in journal/bugs/large-upload-exhausts-small-heap.md. */
+  /** These three are measured in journal/bugs/large-upload-exhausts-small-heap.md. */
   private static final int MIN_HEAP_BYTES_PER_ENCODED_BYTE = 8;
 
   private static final int MIN_HEAP_BYTES_PER_PARTITION = 1700;
+
+  /** For the facts and effects of a partition that no operation names, as below a deleted node. */
+  private static final int MIN_HEAP_BYTES_PER_LISTED_NODE = 1600;
 
   /** The decision, its log entry, and the messages to followers and participants copy effects. */
   private static final int HEAP_BYTES_PER_EFFECT_BYTE = 6;
@@ -73,7 +76,8 @@ public final class EvaluationMemory {
     long requiredBytes =
         HEAP_BYTES_PER_OPERATION * operationCount
             + MIN_HEAP_BYTES_PER_ENCODED_BYTE * encodedBytes
-            + MIN_HEAP_BYTES_PER_PARTITION * partitionCount;
+            + MIN_HEAP_BYTES_PER_PARTITION * partitionCount
+            + MIN_HEAP_BYTES_PER_LISTED_NODE * Math.max(0, partitionCount - operationCount);
     long minHeapBytes = requiredBytes / 3 * 4;
     if (minHeapBytes > heapBytes) {
       throw new NomadtreeException(

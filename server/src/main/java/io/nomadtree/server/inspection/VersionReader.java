@@ -138,7 +138,8 @@ record VersionReader(ShardState state, TreeReader reader, MemoryAccount memory) 
     NodeChanges.Builder result = NodeChanges.newBuilder().setHorizon(horizon);
     WriteQueue writes = new WriteQueue(reader, memory, query);
     NodeComparer comparer = new NodeComparer(reader, memory, /* includesUnchangedFields= */ false);
-    for (long timestamp; (timestamp = writes.getNextTimestamp()) > horizon; ) {
+    while (writes.getNextTimestamp() > horizon) {
+      long timestamp = writes.getNextTimestamp();
       if (result.getChangesCount() == query.getMaxCount()
           || comparer.isPageFull()
           || !writes.isNextComplete()) {

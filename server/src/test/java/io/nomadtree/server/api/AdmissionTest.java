@@ -62,6 +62,17 @@ class AdmissionTest {
   }
 
   @Test
+  void rejectsARequestThatWouldExhaustTheHeapAlone() {
+    NodeMemory memory = new NodeMemory(256 << 20, Runnable::run);
+    Ticket ticket =
+        new Admission(ApiLimits.createDefault(), memory, () -> nowMillis).admitRequest(REP);
+
+    assertThatThrownBy(() -> ticket.reserveMemory(150 << 20))
+        .hasMessage("the request needs a heap of at least 301 MB, and the node has 256 MB");
+    assertThat(memory.getChargedBytes()).isZero();
+  }
+
+  @Test
   void admitsTheLargestReplyBesideSmallOnesButNoSecondOne() {
     admission.admitRequest(ADMINISTRATOR).reserveReplyMemory(1 << 20);
     Ticket largest = admission.admitRequest(ADMINISTRATOR);

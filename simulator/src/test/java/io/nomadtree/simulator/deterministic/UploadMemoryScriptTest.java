@@ -35,6 +35,24 @@ class UploadMemoryScriptTest extends ScriptedTestBase {
   }
 
   @Test
+  void deleteOfTooManyPartitionsStaysPendingUntilTheHeapIsRaised() {
+    share(
+        tx -> {
+          for (int index = 0; index < 2500; index++) {
+            tx.insert(bolt, "", Map.of(), Placement.SPREAD);
+          }
+        });
+    restartWithHeap(8 << 20);
+    TransactionId delete = queue(tx -> tx.delete(bolt));
+
+    upload(rep);
+
+    assertThat(rep.getDevice().findVerdict(delete)).isNull();
+    restartWithHeap(16 << 20);
+    assertCommitted(delete);
+  }
+
+  @Test
   void shardSendsLargeFactsOnlyToAnUploadThatHasReservedThem() {
     cluster.setEvaluationBytes(2 << 20);
     restartWithHeap(1L << 30);
