@@ -23,6 +23,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -48,6 +49,11 @@ final class DraftTree implements ReferenceTrial.View {
 
   /** The inverses of {@link #slots}, with stale entries. */
   private final Map<Slot, NodeId> holders = new HashMap<>();
+
+  /** By node, the entries of {@link #slots} and of {@link #holders} that it has replaced. */
+  private final Map<NodeId, Set<Slot>> formerSlots = new HashMap<>();
+
+  private final Map<NodeId, Set<NodeId>> previousHolders = new HashMap<>();
 
   private final Map<NodeId, Set<NodeId>> attachedChildren = new HashMap<>();
 
@@ -260,10 +266,23 @@ final class DraftTree implements ReferenceTrial.View {
     if (holder != null && holdsSlot(holder, slot)) {
       return holder;
     }
-    if (createdNodes.contains(parent) || (!parent.isRoot() && snapshot.findSlot(parent) == null)) {
-      return null;
-    }
-    return snapshot.findHolder(slot).filter(child -> holdsSlot(child, slot)).orElse(null);
+    return findSnapshotHolder(slot).filter(child -> holdsSlot(child, slot)).orElse(null);
+  }
+
+  /** Returns the nodes that had to free the slots which the operations have given {@code node}. */
+  Set<NodeId> listPreviousHolders(NodeId node) {
+    Set<NodeId> result = new HashSet<>(previousHolders.getOrDefault(node, Set.of()));
+    Stream.concat(
+            formerSlots.getOrDefault(node, Set.of()).stream(), Stream.ofNullable(slots.get(node)))
+        .forEach(slot -> findSnapshotHolder(slot).ifPresent(result::add));
+    return result;
+  }
+
+  private Optional<NodeId> findSnapshotHolder(Slot slot) {
+    NodeId parent = slot.parent();
+    return createdNodes.contains(parent) || (!parent.isRoot() && snapshot.findSlot(parent) == null)
+        ? Optional.empty()
+        : snapshot.findHolder(slot);
   }
 
   @Override
@@ -286,8 +305,14 @@ final class DraftTree implements ReferenceTrial.View {
   }
 
   private void setSlot(NodeId node, Slot slot) {
-    slots.put(node, slot);
-    holders.put(slot, node);
+    Slot formerSlot = slots.put(node, slot);
+    if (formerSlot != null && !formerSlot.equals(slot)) {
+      formerSlots.computeIfAbsent(node, _ -> new LinkedHashSet<>()).add(formerSlot);
+    }
+    NodeId previousHolder = holders.put(slot, node);
+    if (previousHolder != null && !previousHolder.equals(node)) {
+      previousHolders.computeIfAbsent(node, _ -> new HashSet<>()).add(previousHolder);
+    }
     attachedChildren.computeIfAbsent(slot.parent(), _ -> new LinkedHashSet<>()).add(node);
   }
 

@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Has the evaluator check the rules for one revert of a dry run. Rules read only the written nodes
- * and their ancestors, so it is preceded by just the earlier reverts that write those. Used once.
+ * and their ancestors, so it is preceded by just the earlier reverts that write those, or the
+ * previous holders of the names that it takes. Used once.
  */
 final class RevertPreview {
   /** The evaluation holds their locks, and each revert of a page repeats it. */
@@ -77,9 +78,14 @@ final class RevertPreview {
   /** A node that a revert moves has its former ancestors too. */
   private void addReadNodes(Transaction revert) {
     Deque<NodeId> pending = new ArrayDeque<>();
-    revert
-        .getOperationsList()
-        .forEach(each -> pending.addAll(OperationNodes.listRequiredNodes(each)));
+    for (int index = 0; index < revert.getOperationsCount(); index++) {
+      Operation operation = revert.getOperations(index);
+      pending.addAll(OperationNodes.listRequiredNodes(operation));
+      NodeId written = findWrittenNode(revert, index);
+      if (written != null && takesSlot(operation)) {
+        pending.addAll(base.getTree().listPreviousHolders(written));
+      }
+    }
     SnapshotTree snapshot = base.getTree().getSnapshot();
     snapshot.expectNodes(pending);
     while (!pending.isEmpty()) {
@@ -94,12 +100,23 @@ final class RevertPreview {
 
   private boolean writesReadNode(Transaction revert) {
     for (int index = 0; index < revert.getOperationsCount(); index++) {
-      Operation operation = revert.getOperations(index);
-      NodeId created = Operations.findCreatedNode(revert.getId(), index, operation);
-      if (readNodes.contains(created != null ? created : OperationNodes.findSubject(operation))) {
+      if (readNodes.contains(findWrittenNode(revert, index))) {
         return true;
       }
     }
     return false;
+  }
+
+  private static boolean takesSlot(Operation operation) {
+    return operation.hasInsert()
+        || operation.hasEnsure()
+        || operation.hasMove()
+        || operation.hasRename();
+  }
+
+  private static @Nullable NodeId findWrittenNode(Transaction revert, int index) {
+    Operation operation = revert.getOperations(index);
+    NodeId created = Operations.findCreatedNode(revert.getId(), index, operation);
+    return created != null ? created : OperationNodes.findSubject(operation);
   }
 }

@@ -253,6 +253,33 @@ final class RevertScriptTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"insert", "move", "rename"})
+  void dryRunChecksTheRulesOfARevertWhoseNameAnEarlierOneFrees(String kind) {
+    createAccounts();
+    commit(formatAdd("/ledger/a", -1));
+    String rules =
+        "{'idempotencyKey':'r','rules':[{'path':'/ledger/a','fields':{'balance':{'min':0}}}]}";
+    commit(formatAdd("/ledger/a", 1), "{'op':'delete','node':'/west/b'}");
+    String insert = "{'op':'insert','parent':'/west','name':'b'}";
+    switch (kind) {
+      case "insert" -> commit(insert);
+      case "move" -> commit(formatMove("/ledger/b", "/west"));
+      default -> commit("{'op':'rename','node':'/west/a','name':'b'}");
+    }
+    // Its revert creates a holder of the name that the snapshot does not have.
+    commit("{'op':'delete','node':'/west/b'}");
+    commit(insert);
+    simulation.await(send("POST /v1/rules/set", rules), TIMEOUT_MILLIS);
+
+    for (boolean isDryRun : List.of(true, false)) {
+      JsonNode results = revertPage(Json.createObject(), 5, isDryRun).get("results");
+      assertThat(results.valueStream().skip(1).map(result -> result.get("outcome").textValue()))
+          .as("the outcomes with dryRun=%b", isDryRun)
+          .containsExactly("reverted", "reverted", "reverted", "failed");
+    }
+  }
+
   private JsonNode revertPage(JsonNode previous, int pageSize, boolean isDryRun) {
     String body =
         "{'author':'operator','from':'%s','limit':%d,'dryRun':%b,'to':%s,'dryRunState':%s}"
