@@ -333,6 +333,41 @@ class ErasureLinkScriptTest extends ErasureTestBase {
     assertThat(getFields(rep, bolt).get("note").getText()).isEqualTo("public-note");
   }
 
+  @Test
+  void completesAfterLateWorkIfOnlyTheLastScanFindsARedirect() {
+    NodeId[] site = new NodeId[1];
+    commit(rep, tx -> site[0] = tx.insert(west, "site", Map.of()));
+    SimulatedDevice clerk = addSubscriber();
+    TransactionId edit = queue(tx -> tx.set(bolt, "note", NOTE));
+    // It has no value to erase.
+    TransactionId move = clerk.getDevice().transact(tx -> tx.move(site[0], bolt)).id();
+    commit(office, tx -> tx.delete(bolt));
+    sync(rep);
+    sync(clerk);
+    retry(edit, bolt, customer);
+    // No erasure waits for the copy of a store.
+    SimulatedDevice lateClerk = fleet.addClone(clerk);
+    lateClerk
+        .getDevice()
+        .retry(Retry.of(move, lateClerk.getDevice().getRefusals()).redirect(bolt, customer));
+    SimulatedDevice lateOffice = fleet.addClone(office);
+    TransactionId visit =
+        lateOffice.getDevice().transact(tx -> tx.insert(customer, NOTE, Map.of())).id();
+    StoredErasure erasure = operator.awaitRewrite(operator.erase(customer));
+    sync(lateOffice);
+    dismiss(visit);
+    fleet.drain(List.of(office, rep, clerk));
+    // This rewrite finds the edit's redirect, so the next scan begins before the move. The visit
+    // reopens the erasure until a scan has passed it.
+    operator.awaitProgress(
+        erasure, progress -> progress.getRewrittenAt() > erasure.getRevision(), () -> {});
+    sync(lateClerk);
+
+    complete(erasure);
+
+    assertThat(listCopies(store, NOTE)).isEmpty();
+  }
+
   private void pruneHistory() {
     cluster.setRetention(new RetentionPolicy(Duration.ofSeconds(1), Duration.ofMinutes(1)));
     restartNodes();
