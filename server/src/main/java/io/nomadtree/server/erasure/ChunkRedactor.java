@@ -86,7 +86,9 @@ final class ChunkRedactor {
   }
 
   private static LongStream streamInsertingNonces(Redaction redaction) {
-    return redaction.listNodes().stream().filter(redaction::erasesName).mapToLong(NodeId::group);
+    return redaction.listNodes().stream()
+        .filter(node -> !node.isEnsured() && redaction.erasesNode(node))
+        .mapToLong(NodeId::group);
   }
 
   List<SweepResult> listResults() {

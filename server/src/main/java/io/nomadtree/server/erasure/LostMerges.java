@@ -13,7 +13,10 @@ import java.util.Set;
 final class LostMerges {
   private LostMerges() {}
 
-  /** Returns {@code document} without the members whose fields or names a lost merge needs. */
+  /**
+   * Returns {@code document} without what a lost merge needs: the ensured members that it copies,
+   * and the names of the other members that it combines. It discards the fields of the latter.
+   */
   static ErasureDocument excludeOriginals(ErasureDocument document, long cut) {
     ErasureDocument.Builder result = document.toBuilder();
     ErasureExclusions.Builder exclusions =
@@ -32,6 +35,10 @@ final class LostMerges {
     excluded.stream()
         .limit(MemberCollector.MAX_EXCLUSION_COUNT)
         .forEach(node -> exclusions.addMovedNodes(node.toBytes()));
+    excluded.stream()
+        .filter(node -> !node.isEnsured())
+        .forEach(node -> result.getErasureBuilder().addNameKeepingNodes(node.toBytes()));
+    excluded.removeIf(node -> !node.isEnsured());
     List<NodeId> members =
         new Redaction(document)
             .listNodes().stream().filter(node -> !excluded.contains(node)).toList();

@@ -21,6 +21,7 @@ public final class Redaction {
   private final Set<String> fields;
   private final Set<Long> redirectingHomeKeys = new HashSet<>();
   private final Set<ByteString> forwardedNodes;
+  private final Set<NodeId> nameKeepingNodes = new HashSet<>();
   private final Map<TransactionId, Map<NodeId, NodeId>> redirectsByWork = new HashMap<>();
 
   public Redaction(ErasureDocument document) {
@@ -28,6 +29,7 @@ public final class Redaction {
     nodes = document.getNodes().toByteArray();
     fields = Set.copyOf(erasure.getFieldsList());
     forwardedNodes = Set.copyOf(erasure.getForwardedNodesList());
+    erasure.getNameKeepingNodesList().forEach(node -> nameKeepingNodes.add(NodeId.of(node)));
     for (RedirectedWork work : erasure.getRedirectedWorkList()) {
       redirectingHomeKeys.add(work.getFirstAttempt().getHomeKey());
       redirectsByWork
@@ -127,9 +129,13 @@ public final class Redaction {
     return isWhole() && containsNode(node);
   }
 
-  /** The ID of an ensured node derives from its name, so that name stays. */
   public boolean erasesName(NodeId node) {
-    return !node.isEnsured() && erasesNode(node);
+    return !keepsName(node) && erasesNode(node);
+  }
+
+  /** The ID of an ensured node derives from its name, and a lost merge can need that of another. */
+  boolean keepsName(NodeId node) {
+    return node.isEnsured() || nameKeepingNodes.contains(node);
   }
 
   private int getNodeCount() {

@@ -258,7 +258,7 @@ public final class TransactionRedactor {
   }
 
   private boolean erasesName(NodeId node) {
-    return !node.isEnsured() && erasesNode(node);
+    return !redaction.keepsName(node) && erasesNode(node);
   }
 
   private boolean erasesNode(NodeId node) {

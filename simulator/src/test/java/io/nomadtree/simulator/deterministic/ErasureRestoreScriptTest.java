@@ -257,9 +257,10 @@ class ErasureRestoreScriptTest extends ErasureTestBase {
   }
 
   @Test
-  void keepsTheNameByWhichALostMergeHadCombinedTwoChildren() {
+  void keepsOnlyTheNameByWhichALostMergeHadCombinedTwoChildren() {
     NodeId[] orders = new NodeId[1];
-    commit(office, tx -> orders[0] = tx.insert(customer, "orders", Map.of()));
+    commit(office, tx -> orders[0] = tx.insert(customer, "orders", Map.of("phone", PHONE)));
+    commit(office, tx -> tx.set(orders[0], "note", SECRET + "-note"));
     commit(office, tx -> tx.insert(bolt, "orders", Map.of()));
     awaitBaseThrough(1);
     long cut = commitAndArchive(office).getTimestamp();
@@ -271,7 +272,15 @@ class ErasureRestoreScriptTest extends ErasureTestBase {
     assertThat(complete(erasure).getExclusions().getMovedNodesList()).contains(orders[0].toBytes());
     assertThat(office.getDevice().<String>read(view -> view.getNode(orders[0]).name()))
         .isEqualTo("orders");
+    assertThat(getFields(office, orders[0])).isEmpty();
     assertThat(listCopies(target.store, PHONE)).isEmpty();
+    assertThat(listCopies(target.store, SECRET + "-note")).isEmpty();
+
+    complete(operator.erase(orders[0]));
+    // It has the namesake.
+    complete(operator.erase(bolt));
+
+    assertThat(listCopies(target.store, "orders")).isEmpty();
   }
 
   /** No device resends it after a restore. */
