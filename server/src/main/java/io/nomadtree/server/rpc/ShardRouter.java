@@ -25,13 +25,13 @@ import org.jspecify.annotations.Nullable;
  * handlers must be idempotent. Thread-safe. Futures complete on any thread, never under a lock.
  */
 public final class ShardRouter {
-  /** After a split, a request waits this long at a time for this node to receive the new map. */
   /** After this, nobody awaits the response to a call. */
   public static final long CALL_TIMEOUT_MILLIS = 60_000;
 
   /** Of the copies of one request to all shards that are in flight together. */
   private static final int MAX_BROADCAST_BYTES = 16 << 20;
 
+  /** After a split, a request waits this long at a time for this node to receive the new map. */
   private static final long REROUTE_DELAY_MILLIS = 50;
 
   private static final int MAX_REROUTE_COUNT = 50;
