@@ -259,6 +259,37 @@ class AttachmentTest extends OfficeTestBase {
   }
 
   @Test
+  void unrelatedErasureKeepsTheSharedContentOfRetriedWork() throws Exception {
+    admin.commit("{'op':'insert','parent':'~/west','name':'unrelated'}");
+    admin.commit("{'op':'insert','parent':'~/west','name':'former'}");
+    admin.commit("{'op':'insert','parent':'~/west','name':'duplicate'}");
+    admin.commit("{'op':'ensure','parent':'~/west/duplicate','name':'contract'}");
+    String former = admin.getId("~/west/former");
+    String duplicate = admin.getId("~/west/duplicate");
+    Device rep = openDevice(west);
+    Saved saved = attach(rep, "~/west/former", PHOTO);
+    admin.commit("{'op':'delete','node':'~/west/former'}");
+    syncAndUpload(rep);
+    admin.post(
+        "/v1/inbox/retry",
+        "{'transaction':'%s','redirects':{'%s':'~/west/duplicate/contract'}}",
+        saved.transaction,
+        former);
+    admin.commit(
+        "{'op':'merge','node':'~/west/duplicate','into':'~/west/acme','withChildren':true}");
+    erase("'node':'%s'".formatted(duplicate));
+    assertThat(download(admin, saved.attachment)).isEqualTo(PHOTO);
+
+    erase("'node':'~/west/unrelated'");
+
+    assertThat(hasStoredObjects(saved.attachment)).as("after the unrelated erasure").isTrue();
+    assertThat(download(admin, saved.attachment)).isEqualTo(PHOTO);
+
+    erase("'node':'~/west/acme'");
+    assertThat(hasStoredObjects(saved.attachment)).as("after the survivor's erasure").isFalse();
+  }
+
+  @Test
   void erasureRemovesStoredPartialAndLateContentButNoLaterOne() throws Exception {
     Device rep = openDevice(west);
     Device lateRep = openDevice(west);

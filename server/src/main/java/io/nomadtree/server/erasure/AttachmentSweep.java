@@ -169,20 +169,20 @@ final class AttachmentSweep {
 
   private static boolean isErased(Redaction redaction, UploadName upload) {
     return upload.timestamp() <= redaction.getThrough()
-        && !isShared(redaction, upload)
+        && !isShared(redaction.getErasure(), upload)
         && (redaction.isWhole()
             || redaction.getErasure().getFieldsList().stream().anyMatch(upload::hasField));
   }
 
-  private static boolean isShared(Redaction redaction, UploadName upload) {
-    return upload.isUploadOfAny(redaction.getErasure().getExclusions().getSharedAttachmentsList());
+  private static boolean isShared(StoredErasure erasure, UploadName upload) {
+    return upload.isUploadOfAny(erasure.getExclusions().getSharedAttachmentsList());
   }
 
   /** Failed work can name a node that has never existed, and its retry can write another node. */
   private CompletableFuture<Void> sweepFailedWork(
       AttachmentStore store, Redaction redaction, String markerName) {
     UploadName upload = UploadName.find(markerName);
-    if (upload == null || isShared(redaction, upload)) {
+    if (upload == null || isShared(redaction.getErasure(), upload)) {
       return DONE;
     }
     return store
@@ -198,7 +198,7 @@ final class AttachmentSweep {
               return AttachmentWork.load(router, marker.getTransaction(), attachment)
                   .thenComposeAsync(
                       work ->
-                          isErased(redaction, attachment, work)
+                          isErased(redaction, upload, attachment, work)
                               ? store.deleteUpload(upload, leadership)
                               : DONE,
                       leadership);
@@ -206,8 +206,10 @@ final class AttachmentSweep {
             leadership);
   }
 
-  private static boolean isErased(Redaction redaction, Attachment attachment, AttachmentWork work) {
-    return work.isErased()
+  /** Any erasure can have redacted {@code work}, and left its content to a live copy. */
+  private boolean isErased(
+      Redaction redaction, UploadName upload, Attachment attachment, AttachmentWork work) {
+    return (work.isErased() && registry.listErasures(each -> isShared(each, upload)).isEmpty())
         || (work.last().getTimestamp() <= redaction.getThrough()
             && work.listRedirectTargets().stream()
                 .anyMatch(node -> redaction.erasesField(node, attachment.field())));
