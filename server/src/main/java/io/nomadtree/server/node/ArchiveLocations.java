@@ -129,24 +129,29 @@ final class ArchiveLocations implements AutoCloseable {
           JsonFiles.read(record.resolve(LOCATION_FILE), ObjectStoreLocation.class)
               .openUnencrypted(new MountGuard(record.resolve(MOUNT_POINT_FILE)))) {
         MoveMarkers.writeMarker(store, identity, nodeId).get();
-        copyReceipts(store, archive);
+        if (!store.listDirectory(UploadName.RECEIPT_DIRECTORY).get().isEmpty()) {
+          if (current == null) {
+            // The record stays, because the next location needs the receipts.
+            return;
+          }
+          copyReceipts(store, archive, current);
+        }
       }
     }
     DurableFiles.deleteRecursively(record);
   }
 
   /** A restore from the current location then fails until the attachments have followed. */
-  private void copyReceipts(ObjectStore former, CurrentArchive archive)
+  private static void copyReceipts(
+      ObjectStore former, CurrentArchive archive, ObjectStoreLocation current)
       throws IOException, ExecutionException, InterruptedException {
-    if (current != null && !former.listDirectory(UploadName.RECEIPT_DIRECTORY).get().isEmpty()) {
-      AttachmentCopier.copyReceipts(
-          former,
-          archive
-              .findStore()
-              .get()
-              .orElseThrow(
-                  () -> new IOException("the cluster does not archive to " + current.location())));
-    }
+    AttachmentCopier.copyReceipts(
+        former,
+        archive
+            .findStore()
+            .get()
+            .orElseThrow(
+                () -> new IOException("the cluster does not archive to " + current.location())));
   }
 
   /**

@@ -3,16 +3,18 @@ package io.nomadtree.server.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.nomadtree.core.Attachment;
+import io.nomadtree.core.NodeId;
 import io.nomadtree.server.archive.ArchiveNames;
 import io.nomadtree.server.archive.CurrentArchive;
 import io.nomadtree.server.archive.MoveMarkers;
+import io.nomadtree.server.attachment.UploadName;
 import io.nomadtree.server.objectstore.MountGuard;
 import io.nomadtree.server.objectstore.ObjectStore;
 import io.nomadtree.server.objectstore.ObjectStoreLocation;
 import io.nomadtree.server.objectstore.S3Server;
 import io.nomadtree.server.proto.ArchiveIdentity;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Objects;
@@ -60,6 +62,24 @@ final class ArchiveLocationsTest {
   }
 
   @Test
+  void copiesTheReceiptsAfterTheArchiveWasTurnedOff() throws Exception {
+    Path former = createArchive("former");
+    String receipt =
+        UploadName.toReceiptName(
+            UploadName.of(new Attachment("a".repeat(64), 1, NodeId.ROOT, "photo"), 1)
+                .getManifestName());
+    Files.createDirectories(former.resolve(receipt).getParent());
+    Files.createFile(former.resolve(receipt));
+    runNode(former);
+    assertThat(runNode(null)).isNull();
+    Path current = createArchive("current");
+
+    assertThat(runNode(current)).isNull();
+
+    assertThat(current.resolve(receipt)).exists();
+  }
+
+  @Test
   void leavesNoMarkerInOneStoreWithTwoPaths() throws Exception {
     Path archive = createArchive("archive");
     runNode(archive);
@@ -97,8 +117,8 @@ final class ArchiveLocationsTest {
     return runNodeAt(archive == null ? null : ObjectStoreLocation.ofDirectory(archive));
   }
 
-  /** A cluster that has completed its archive in {@code location}. */
-  private record CompleteArchive(@Nullable ObjectStoreLocation location) implements CurrentArchive {
+  /** A cluster that has completed its archive in {@code store}. */
+  private record CompleteArchive(@Nullable ObjectStore store) implements CurrentArchive {
     @Override
     public CompletableFuture<ArchiveIdentity> readIdentity() {
       return CompletableFuture.completedFuture(IDENTITY);
@@ -106,17 +126,13 @@ final class ArchiveLocationsTest {
 
     @Override
     public CompletableFuture<Optional<ObjectStore>> findStore() {
-      throw new AssertionError("no location has receipts");
+      return CompletableFuture.completedFuture(Optional.ofNullable(store));
     }
 
     @Override
     public CompletableFuture<Void> updateMarker() {
-      if (location != null) {
-        try (ObjectStore store = location.openUnencrypted(new MountGuard(/* recordFile= */ null))) {
-          store.deleteObject(MARKER).join();
-        } catch (IOException e) {
-          throw new UncheckedIOException(e);
-        }
+      if (store != null) {
+        store.deleteObject(MARKER).join();
       }
       return CompletableFuture.completedFuture(null);
     }
@@ -124,8 +140,12 @@ final class ArchiveLocationsTest {
 
   private @Nullable String runNodeAt(@Nullable ObjectStoreLocation location) throws Exception {
     try (ArchiveLocations locations =
-        new ArchiveLocations(directory.resolve("data"), NODE_ID, location)) {
-      return locations.updateMarkers(new CompleteArchive(location));
+            new ArchiveLocations(directory.resolve("data"), NODE_ID, location);
+        ObjectStore store =
+            location == null
+                ? null
+                : location.openUnencrypted(new MountGuard(/* recordFile= */ null))) {
+      return locations.updateMarkers(new CompleteArchive(store));
     }
   }
 }
