@@ -14,6 +14,7 @@ import io.nomadtree.server.proto.ArchiveUpdate;
 import io.nomadtree.server.proto.ManifestShard;
 import io.nomadtree.server.proto.ShardEntry;
 import io.nomadtree.server.proto.ShardRequest;
+import io.nomadtree.server.rpc.ClusterVersion;
 import io.nomadtree.server.rpc.Futures;
 import io.nomadtree.server.rpc.ShardRouter;
 import io.nomadtree.server.runtime.MemoryBudget;
@@ -40,6 +41,7 @@ public final class ShardArchiver {
   private static final long RESTORE_POLL_MILLIS = 50;
 
   private final Leadership leadership;
+  private final ShardRouter router;
   private final VerdictFence verdicts;
   private final ArchiveSettings settings;
   private final BooleanSupplier awaitsRestore;
@@ -71,6 +73,7 @@ public final class ShardArchiver {
       ArchiveInventory inventory,
       BooleanSupplier awaitsRestore) {
     this.leadership = leadership;
+    this.router = router;
     this.verdicts = verdicts;
     this.settings = settings;
     this.awaitsRestore = awaitsRestore;
@@ -172,6 +175,18 @@ public final class ShardArchiver {
   /** On the root's leader: returns whether no restore reaches the last round without a new base. */
   public boolean needsBase() {
     return rounds != null && rounds.needsBase();
+  }
+
+  /**
+   * On the root's leader: returns whether attachments can have been confirmed in an archive that is
+   * now off, fails or has a gap. A backup horizon that no base has raised then needs an equal
+   * {@code attachment_gap}, or devices delete the last copies. False before cluster version 1.
+   */
+  public boolean canLackAttachments() {
+    ArchiveStatus status = getStatus();
+    return queue.getState().getArchiveId() != 0
+        && router.getClusterVersion().isActive(ClusterVersion.RELEASE_0_5)
+        && (status == null || !status.getError().isEmpty() || status.getNeedsBase());
   }
 
   public CompletableFuture<ArchiveResponse> handleRequest(ArchiveRequest request) {

@@ -33,6 +33,7 @@ import io.nomadtree.server.shard.ShardState;
 import io.nomadtree.server.storage.KeySpace;
 import io.nomadtree.server.storage.RangeCursor;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,11 +51,17 @@ public final class BackupService {
   private final ArchivedPages archivedPages;
   private final @Nullable ObjectStore archive;
   private final String archiveLocation;
+  private final BooleanSupplier canLackAttachments;
   private CompletableFuture<Void> lastRecord = CompletableFuture.completedFuture(null);
 
   /** {@code isRestoreTarget} is whether the cluster was created for a restore. */
   public BackupService(
-      Leadership leadership, ReadGate gate, boolean isRestoreTarget, ArchiveSettings settings) {
+      Leadership leadership,
+      ReadGate gate,
+      boolean isRestoreTarget,
+      ArchiveSettings settings,
+      BooleanSupplier canLackAttachments) {
+    this.canLackAttachments = canLackAttachments;
     archive = settings.store();
     archiveLocation = settings.location();
     this.leadership = leadership;
@@ -119,7 +126,7 @@ public final class BackupService {
         .thenCompose(
             response ->
                 request.hasComplete()
-                    ? HorizonPlanner.publishBackups(router, response.getEpochState(), 0)
+                    ? HorizonPlanner.publishBackups(router, response.getEpochState())
                         .thenApply(_ -> response)
                     : CompletableFuture.completedFuture(response));
   }
@@ -333,7 +340,8 @@ public final class BackupService {
 
   /**
    * The backup horizon becomes the previous backup's timestamp, so that devices can complete either
-   * of the last two backups. One shard decides, so that a backup counts on all shards or on none.
+   * of the last two backups. One shard decides, so that a backup counts on all shards or on none. A
+   * backup without an archive has no attachments, so it must release none.
    */
   private CompletableFuture<Void> recordBackup(long timestamp, KeyRange range) {
     checkRestored();
@@ -357,6 +365,8 @@ public final class BackupService {
               BackupUpdate.newBuilder()
                   .setLastBackup(timestamp)
                   .setBackupHorizon(lastBackup)
+                  .setAttachmentGap(
+                      archive == null && canLackAttachments.getAsBoolean() ? lastBackup : 0)
                   .build());
     }
     return lastRecord;

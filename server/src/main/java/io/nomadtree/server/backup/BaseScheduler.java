@@ -18,6 +18,7 @@ import io.nomadtree.server.retention.HorizonPlanner;
 import io.nomadtree.server.rpc.ClusterVersion;
 import io.nomadtree.server.rpc.Futures;
 import io.nomadtree.server.rpc.ShardRouter;
+import io.nomadtree.server.shard.Epochs;
 import io.nomadtree.server.shard.Leadership;
 import io.nomadtree.server.time.ClusterTime;
 import java.util.Objects;
@@ -150,6 +151,7 @@ public final class BaseScheduler implements ErasureArchive {
     return lastBackup == 0
         || isExpiring()
         || archiver.needsBase()
+        || hasUnrecordedGap()
         || time.estimateUnixMillis() - time.getDateMillis(lastBackup)
             >= settings.baseInterval().toMillis();
   }
@@ -229,7 +231,7 @@ public final class BaseScheduler implements ErasureArchive {
         .thenCompose(_ -> retryStep(archiver::runRound))
         .thenComposeAsync(
             _ ->
-                getCompleteAfter() > base.getStart().getCompleteAfter()
+                getCompleteAfter() > base.getStart().getCompleteAfter() || hasUnrecordedGap()
                     ? recordAttachmentGap()
                     : CompletableFuture.<Void>completedFuture(null),
             leadership)
@@ -245,7 +247,7 @@ public final class BaseScheduler implements ErasureArchive {
                   Timestamps.format(base.getTimestamp()),
                   base.getPageIdsCount());
               EpochState state = reply.response().getEpochState();
-              return HorizonPlanner.publishBackups(router, state, 0);
+              return HorizonPlanner.publishBackups(router, state);
             });
   }
 
@@ -258,16 +260,25 @@ public final class BaseScheduler implements ErasureArchive {
     boolean isFirstArchive =
         getCompleteAfter() == leadership.getState().getEpochs().getFirstTimestamp()
             && leadership.getState().getEpochs().getState().getLastBackup() == 0;
-    if (!archiver.needsBase()
+    if (!(archiver.needsBase() || hasUnrecordedGap())
         || isFirstArchive
         || !router.getClusterVersion().isActive(ClusterVersion.RELEASE_0_5)) {
       return CompletableFuture.completedFuture(null);
     }
     BackupUpdate.Builder update =
-        BackupUpdate.newBuilder().setAttachmentGap(leadership.issueTimestamp());
+        BackupUpdate.newBuilder()
+            .setAttachmentGap(Math.max(leadership.issueTimestamp(), getCompleteAfter()));
     return leadership
         .append(ShardEntry.newBuilder().setBackupUpdate(update))
         .thenRunAsync(gapListener, leadership);
+  }
+
+  /** A base from before the activation of cluster version 1 repairs a gap without a record. */
+  private boolean hasUnrecordedGap() {
+    Epochs epochs = leadership.getState().getEpochs();
+    return router.getClusterVersion().isActive(ClusterVersion.RELEASE_0_5)
+        && getCompleteAfter()
+            > Math.max(epochs.getFirstTimestamp(), epochs.getState().getAttachmentGap());
   }
 
   private long getCompleteAfter() {

@@ -13,6 +13,7 @@ import io.nomadtree.server.proto.ShardResponse;
 import io.nomadtree.server.proto.ShardWrites;
 import io.nomadtree.server.rpc.Futures;
 import io.nomadtree.server.rpc.ShardRouter;
+import io.nomadtree.server.shard.Epochs;
 import io.nomadtree.server.shard.Leadership;
 import io.nomadtree.server.shard.ShardKeys;
 import io.nomadtree.server.shard.ShardState;
@@ -24,6 +25,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 
@@ -43,6 +45,7 @@ public final class HorizonPlanner {
   private final Leadership leadership;
   private final ShardRouter router;
   private final LongFunction<CompletableFuture<Long>> advanceOwnHorizon;
+  private final BooleanSupplier canLackAttachments;
   private final long periodMillis;
   private final long pinLifetimeMillis;
   private final long maxWatermarkAge;
@@ -58,7 +61,9 @@ public final class HorizonPlanner {
       Leadership leadership,
       ShardRouter router,
       RetentionPolicy policy,
+      BooleanSupplier canLackAttachments,
       LongFunction<CompletableFuture<Long>> advanceOwnHorizon) {
+    this.canLackAttachments = canLackAttachments;
     this.advanceOwnHorizon = advanceOwnHorizon;
     this.leadership = leadership;
     this.router = router;
@@ -126,26 +131,28 @@ public final class HorizonPlanner {
   /**
    * Tells all shards what the root's shard knows about backups. The future completes normally also
    * if a shard is down, because the planner repeats the call.
-   *
-   * @param expiredTimestamp a lower bound for the backup horizon
    */
-  public static CompletableFuture<?> publishBackups(
-      ShardRouter router, EpochState rootState, long expiredTimestamp) {
+  public static CompletableFuture<?> publishBackups(ShardRouter router, EpochState rootState) {
     BackupUpdate.Builder update =
         BackupUpdate.newBuilder()
             .setLastBackup(rootState.getLastBackup())
             .setAttachmentGap(rootState.getAttachmentGap())
-            .setBackupHorizon(Math.max(rootState.getBackupHorizon(), expiredTimestamp));
+            .setBackupHorizon(rootState.getBackupHorizon());
     return router
         .callAll(ShardRequest.newBuilder().setBackup(BackupRequest.newBuilder().setUpdate(update)))
         .exceptionally(_ -> List.of());
   }
 
   private CompletableFuture<?> publish(long horizon) {
-    EpochState epochState = leadership.getState().getEpochs().getState();
+    Epochs epochs = leadership.getState().getEpochs();
     long expiredTimestamp = getTimestampAtAge(resendPeriodMillis);
-    if (epochState.getLastBackup() != 0 || expiredTimestamp != 0) {
-      var _ = publishBackups(router, epochState, expiredTimestamp);
+    if (epochs.getState().getLastBackup() != 0 || expiredTimestamp != 0) {
+      BackupUpdate.Builder expiry = BackupUpdate.newBuilder().setBackupHorizon(expiredTimestamp);
+      if (expiredTimestamp > epochs.getState().getBackupHorizon()
+          && canLackAttachments.getAsBoolean()) {
+        expiry.setAttachmentGap(expiredTimestamp);
+      }
+      var _ = publishBackups(router, epochs.applyUpdate(expiry.build()));
     }
     return router.callAll(ShardRequest.newBuilder().setSetHorizon(horizon));
   }

@@ -143,7 +143,9 @@ final class ShardLeader {
     hasUnfinishedOverride =
         StoredOverride.isUnfinished(leadership.getState().getStore(), leadership.getTerm());
     StoredOverride.logDetachedSubtrees(leadership);
-    backups = new BackupService(leadership, gate, shared.isRestoreTarget, shared.archive);
+    backups =
+        new BackupService(
+            leadership, gate, shared.isRestoreTarget, shared.archive, this::canLackAttachments);
     VerdictFence fence = new VerdictFence(leadership, gate, coordinator);
     archiver =
         new ShardArchiver(
@@ -209,11 +211,16 @@ final class ShardLeader {
               leadership,
               router,
               shared.retention,
+              this::canLackAttachments,
               horizon -> inspection.advanceHorizon(bases.limitHorizon(horizon)))
           .start();
       new TimelineKeeper(leadership, backups::awaitsRestore).start();
       new RuleInstaller(leadership, router, this::isServing).start();
     }
+  }
+
+  private boolean canLackAttachments() {
+    return archiver.canLackAttachments();
   }
 
   private boolean isServing() {
