@@ -254,9 +254,13 @@ final class ClusterSweep {
     }
     ErasureProgress.Builder progress = updated.getProgressBuilder().setSweptThrough(firstKept - 1);
     if (!finished.getIsCheck()) {
-      updated.setRevision(leadership.issueTimestamp());
+      updated
+          .setFirstRevision(ErasureRegistry.getFirstRevision(erasure))
+          .setRevision(leadership.issueTimestamp());
       progress
           .setRewrittenAt(updated.getRevision())
+          .setHasUnarchivedRevision(
+              progress.getHasUnarchivedRevision() || erasure.getRevision() == 0)
           .clearIsInstalled()
           .clearPurgedAt()
           .clearKeptWork();

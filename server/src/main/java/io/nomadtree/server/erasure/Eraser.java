@@ -238,6 +238,9 @@ final class Eraser {
           }
           if (restored.getIsRemovalLost()) {
             restored.clearForwardedNodes();
+            erasure.getForwardedNodesList().stream()
+                .filter(each -> each.getMergeTimestamp() <= epochs.getRestoredTimestamp())
+                .forEach(restored::addForwardedNodes);
           }
           restored
               .getProgressBuilder()
@@ -326,14 +329,22 @@ final class Eraser {
       return DONE;
     }
     return registry.runInOrder(
-        registry.listErasures(each -> isOpen(each) && each.getThrough() != 0 && !isArchived(each)),
+        registry.listErasures(
+            each ->
+                isOpen(each)
+                    && each.getThrough() != 0
+                    && (!isArchived(each) || each.getProgress().getHasUnarchivedRevision())),
         erasure ->
             copies
                 .writeCopy(store, erasure)
                 .thenComposeAsync(
                     _ ->
                         registry.updateProgress(
-                            erasure, progress -> progress.setArchivedVersion(erasure.getThrough())),
+                            erasure,
+                            progress ->
+                                progress
+                                    .setArchivedVersion(erasure.getThrough())
+                                    .clearHasUnarchivedRevision()),
                     leadership));
   }
 

@@ -167,6 +167,11 @@ final class ErasureRegistry {
     return redactions.load(leadership, erasure, this::loadDocument);
   }
 
+  /** Returns 0 until the first rewrite has ended. */
+  static long getFirstRevision(StoredErasure erasure) {
+    return erasure.getFirstRevision() != 0 ? erasure.getFirstRevision() : erasure.getRevision();
+  }
+
   /** Returns a number that rises with each change of an erasure outside its progress. */
   static long getVersion(StoredErasure erasure) {
     return Math.max(erasure.getTimestamp(), Math.max(erasure.getThrough(), erasure.getRevision()));

@@ -11,6 +11,7 @@ import io.nomadtree.server.proto.ErasureDocument;
 import io.nomadtree.server.proto.ErasureExclusions;
 import io.nomadtree.server.proto.ErasureRequest;
 import io.nomadtree.server.proto.ErasureResponse;
+import io.nomadtree.server.proto.ForwardedNode;
 import io.nomadtree.server.proto.InspectedNode;
 import io.nomadtree.server.proto.NodeInspection;
 import io.nomadtree.server.proto.StoredErasure;
@@ -309,16 +310,22 @@ final class MemberCollector {
     return true;
   }
 
-  /** An ensure can open its node again, which ends the forwarding. */
-  private boolean isForwardedOut(NodeId member) {
+  /** It is empty for an ensured node, because an ensure can open that and end the forwarding. */
+  private Optional<ForwardedNode> findForwarding(NodeId member) {
+    long mergeTimestamp = 0;
     NodeId node = member;
     for (InspectedNode result; (result = members.get(node)) != null; ) {
       if (node.isEnsured() || result.getMergedInto().isEmpty()) {
-        return false;
+        return Optional.empty();
       }
+      mergeTimestamp = Math.max(mergeTimestamp, result.getMergeTimestamp());
       node = NodeId.of(result.getMergedInto());
     }
-    return true;
+    return Optional.of(
+        ForwardedNode.newBuilder()
+            .setNode(member.toBytes())
+            .setMergeTimestamp(mergeTimestamp)
+            .build());
   }
 
   private ErasureDocument createDocument(Set<NodeId> successors) {
@@ -333,9 +340,7 @@ final class MemberCollector {
     members.forEach(
         (node, result) -> {
           keys.add(node.placementKey());
-          if (isForwardedOut(node)) {
-            erasure.addForwardedNodes(node.toBytes());
-          }
+          findForwarding(node).ifPresent(erasure::addForwardedNodes);
           if (query.getListsChildren()) {
             parentKeys.addAll(result.getParentKeysList());
             if (node.isEnsured() && exclusions.getEnsuredNodesCount() < MAX_EXCLUSION_COUNT) {

@@ -65,7 +65,9 @@ record NodeInspector(Leadership leadership, ReadGate gate, RedactionLookup erasu
     Header ending = reader.findEnd(node, timestamp);
     result.setParent(header.parent().toBytes()).setIsLive(ending == null);
     if (header.mergedInto() != null) {
-      result.setMergedInto(header.mergedInto().toBytes());
+      result
+          .setMergedInto(header.mergedInto().toBytes())
+          .setMergeTimestamp(header.writer().timestamp());
     }
     history.headers().stream()
         .map(each -> each.parent().placementKey())

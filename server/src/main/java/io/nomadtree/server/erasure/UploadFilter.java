@@ -6,6 +6,7 @@ import com.google.protobuf.WireFormat;
 import io.nomadtree.core.Attachment;
 import io.nomadtree.core.ErasedOperations;
 import io.nomadtree.core.Resolutions;
+import io.nomadtree.protocol.Claim;
 import io.nomadtree.protocol.ErasureNotice;
 import io.nomadtree.protocol.Operation;
 import io.nomadtree.protocol.OutboxRecord;
@@ -120,6 +121,14 @@ record UploadFilter(ErasureRegistry registry, ShardState state, ShardRouter rout
     if (transaction.getBase() < erasure.getTimestamp() || erasure.getRevision() == 0) {
       return true;
     }
+    Claim claim = request.getClaimsMap().get(transaction.getId().getNonce());
+    if (request.getIsExactOrder()
+        && claim != null
+        && erasure.getThrough() != 0
+        && claim.getTimestamp() > erasure.getThrough()) {
+      // A tail has the transaction as this filter had left it, and lacks the store's revision.
+      return false;
+    }
     DeviceRecord device =
         state.getHomeCache().loadDevice(request.getSubject(), request.getHomeKey());
     if (!request.hasErasures() && (device == null || request.hasTrial())) {
@@ -128,7 +137,7 @@ record UploadFilter(ErasureRegistry registry, ShardState state, ShardRouter rout
     }
     return Math.max(
             device == null ? 0 : device.getErasureRevision(), request.getErasures().getRevision())
-        < erasure.getRevision();
+        < ErasureRegistry.getFirstRevision(erasure);
   }
 
   /** No attempt was redacted for a node that it did not name. */

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.nomadtree.core.NodeId;
 import io.nomadtree.protocol.TransactionId;
 import io.nomadtree.server.proto.ErasureDocument;
+import io.nomadtree.server.proto.ForwardedNode;
 import io.nomadtree.server.proto.RedirectedWork;
 import io.nomadtree.server.proto.StoredErasure;
 import java.util.Collection;
@@ -12,6 +13,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** What one erasure removes: fields of some nodes, or all their fields and names. Immutable. */
@@ -28,7 +30,10 @@ public final class Redaction {
     erasure = document.getErasure();
     nodes = document.getNodes().toByteArray();
     fields = Set.copyOf(erasure.getFieldsList());
-    forwardedNodes = Set.copyOf(erasure.getForwardedNodesList());
+    forwardedNodes =
+        erasure.getForwardedNodesList().stream()
+            .map(ForwardedNode::getNode)
+            .collect(Collectors.toUnmodifiableSet());
     erasure.getNameKeepingNodesList().forEach(node -> nameKeepingNodes.add(NodeId.of(node)));
     for (RedirectedWork work : erasure.getRedirectedWorkList()) {
       redirectingHomeKeys.add(work.getFirstAttempt().getHomeKey());

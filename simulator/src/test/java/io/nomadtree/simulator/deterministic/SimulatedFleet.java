@@ -151,9 +151,12 @@ final class SimulatedFleet {
             .setTimestamp(document.getErasure().getTimestamp())
             .setThrough(redaction.getThrough())
             .addAllRedactedOnArrival(cluster.getCoverage().getDecisions().listRedactedOnArrival())
-            .addAllForwardedNodes(document.getErasure().getForwardedNodesList())
             .addAllFields(document.getErasure().getFieldsList());
     redaction.listNodes().forEach(node -> event.addNodes(node.toBytes()));
+    document
+        .getErasure()
+        .getForwardedNodesList()
+        .forEach(each -> event.addForwardedNodes(each.getNode()));
     cluster.getCoverage().getDecisions().listRemovals().stream()
         .filter(removal -> removal.getTransaction().getMetadata().getBusinessKey().equals(id))
         .forEach(event::addRemovals);
