@@ -20,3 +20,9 @@ An upload of an attachment is `UNAVAILABLE` until its home shard has read the ar
 
 A test of the rep app once waited in vain for the outbox after a click on the top bar's link, directly after a save. The link's badges are replaced when the verdict arrives,
 and a click whose target is removed while the button is down is lost. That cause is inferred: the failure was not reproduced. The tests now follow the link with the Enter key.
+
+## Virtual threads beside parallel seeds
+
+Seed 8 of the erasure scenario once timed out in virtual time, and passed when it was replayed. The simulated office runs virtual threads. One that waits for a JVM-wide lock,
+which a parallel seed holds, returns to its simulation, and time runs on without it. That cause is inferred: the failure was not reproduced.
+The two tests with such threads now run the same seeds one after the other. `run-seeds` still runs them in parallel, so replay a timeout there before you trust it.

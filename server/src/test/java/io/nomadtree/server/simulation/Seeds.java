@@ -13,6 +13,18 @@ public final class Seeds {
   private Seeds() {}
 
   public static void runEach(long defaultSeedCount, LongConsumer test) {
+    runSeeds(defaultSeedCount, test, /* isParallel= */ true);
+  }
+
+  /**
+   * For a scenario with virtual threads. One that waits for a JVM-wide lock of a parallel seed
+   * returns to its simulation, whose time then runs on, and is woken by a foreign thread.
+   */
+  public static void runEachSequentially(long defaultSeedCount, LongConsumer test) {
+    runSeeds(defaultSeedCount, test, /* isParallel= */ false);
+  }
+
+  private static void runSeeds(long defaultSeedCount, LongConsumer test, boolean isParallel) {
     long firstSeed = Long.getLong("firstSeed", 1);
     long seedCount = Long.getLong("seedCount", defaultSeedCount);
     Logger rootLogger = (Logger) LoggerFactory.getLogger(Logger.ROOT_LOGGER_NAME);
@@ -20,9 +32,8 @@ public final class Seeds {
     // Faults cause many expected messages, which help only when one seed is replayed.
     rootLogger.setLevel(seedCount == 1 ? Level.INFO : Level.OFF);
     try {
-      LongStream.range(firstSeed, firstSeed + seedCount)
-          .parallel()
-          .forEach(seed -> run(seed, test));
+      LongStream seeds = LongStream.range(firstSeed, firstSeed + seedCount);
+      (isParallel ? seeds.parallel() : seeds).forEach(seed -> run(seed, test));
     } finally {
       rootLogger.setLevel(originalLevel);
     }

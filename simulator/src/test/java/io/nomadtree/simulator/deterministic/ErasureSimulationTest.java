@@ -38,7 +38,7 @@ class ErasureSimulationTest {
   @Test
   void erasesAllMarkersOfTheOwnerAndNoOthers() {
     LongAdder erasedCount = new LongAdder();
-    Seeds.runEach(12, seed -> erasedCount.add(ErasureScenario.run(seed)));
+    Seeds.runEachSequentially(12, seed -> erasedCount.add(ErasureScenario.run(seed)));
     assertThat(erasedCount.sum()).isPositive();
   }
 

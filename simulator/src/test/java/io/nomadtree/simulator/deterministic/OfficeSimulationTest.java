@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Test;
 final class OfficeSimulationTest {
   @Test
   void requestsTakeEffectOnceThroughFaults() {
-    Seeds.runEach(12, OfficeScenario::run);
+    Seeds.runEachSequentially(12, OfficeScenario::run);
   }
 
   @Test
