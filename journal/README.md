@@ -173,6 +173,7 @@ the [manual](../README.md#documentation) describes today's. [bugs/](bugs) has th
 - [A model's review of the tightened tests](strict-tests-review.md)
 - [A model's review of the checker of 0.5.0](checker-review-0.5.0.md)
 - [A seeded scenario for replaced archives](archive-scenario.md)
+- [A model's review of the office and restore fixes](review-of-office-and-restore-fixes.md)
 - [What the fixes of 0.5.0 cost](cost-of-fixes-0.5.0.md)
 - [Code review](code-review.md)
 - [Review of the release against its promises](release-review.md)
