@@ -27,6 +27,17 @@ The median CPU is 3% higher, which is within the range of the earlier release, s
 
 **No cost is shown.** The median CPU is 7% lower, but the ranges overlap, so no gain is shown either. Only the allocation differs beyond the ranges: it is 4% lower.
 
+The same again, with [the heap's account](heap-account.md), the bound on a prepare's facts and the proof of pins:
+
+| | 224fa856, release 0.4.0 | aaab7020 |
+|---|---|---|
+| CPU ms for each sync | 9.22, 7.36, 7.71 | 7.16, 7.49, 7.89 |
+| Syncs/s | 1,391, 1,694, 1,490 | 1,802, 1,624, 1,568 |
+| p50 ms | 60.5, 52.7, 61.4 | 52.1, 56.6, 59.1 |
+| p99 ms | 194, 139, 141 | 106, 119, 135 |
+
+No cost is shown. The ranges of the CPU and the rate overlap. The p99 is lower in all three pairs, but the ranges are only 4 ms apart.
+
 ## The storm
 
 The storm had taken 8.5 to 10 ms for each sync at `72cf84c0`, and 14 to 17 ms at a later commit, but [on different machines](storm-regression.md). Here both ends ran on one, with the profiler on. Every run passed its verification.
